@@ -97,6 +97,41 @@ state `indexing`, so the new owner stores the index, and of two registers with o
 With three real hosts of fd916d25, unsaved segments matched the reference at each of nine positions, whether a viewer, an old host
 or a new host caused the move. Since moves are registers, a film now also moves while etcd is down.
 
+### A loss of etcd's data during the upgrade
+
+A `rename` could be reverted. A model of the old host (12 cases: restarted or not, an old host's write or not, three moments for
+the command) failed in eight, for three separate reasons.
+
+| Cause | Change |
+|---|---|
+| With the old key gone, the command went to the new key only. The old hosts never saw it, and their next write or their disk won | A converted film's changes go to the old key even if that is missing. fd916d25 does the same |
+| Every register got the version of the whole old entry, so any write of a stale old host replaced the title | The title and the pin get their own `change_versions` |
+| The emptied etcd's new epoch became the fleet's id, so the old hosts' disks were native and outranked the upgraded hosts' entries | The epoch is the id only if etcd has old entries. Of two imports of one addition, the later written is current |
+
+## Returning to a fleet
+
+History 14588: a host starts in the few milliseconds after etcd is erased, and chooses a new id B before a running host writes A
+back. Then a snapshot brings A back. Each import renames the tombstones, so the snapshot's live entry outranked a confirmed removal.
+
+| Option | Verdict |
+|---|---|
+| A starting host waits before it chooses an id | Delays every new fleet, and does nothing if all hosts were stopped |
+| The older id wins | A host that was cut off for a week would turn the week's commands into imports |
+| Entries carry their former fleets' tombstones | A tombstone without its addition would hide the imported film, so the join needs a special case |
+| **The host saves its entries before an import, and joins them when the id returns** | Chosen. It is the same as an old disk of that fleet, which the join already handles |
+
+History 3776: a change of the id reset the cursor on disk but not the follower's. A snapshot with the follower's old epoch then
+delivered nothing, and the host kept B. The follower now starts again, and any entry of another fleet makes a host read the id.
+
+## What a command has not seen
+
+Two expected failures asked that a later `remove` or `release` override an `add` or `keep` that it has not read. Other tests require
+the opposite result from the same two entries, and only a clock tells them apart. Hiding the film by the clock, with its copy
+pinned, would let one wrong clock hide a confirmed `add`. Both tests now assert the limit, and that repeating the command works.
+
+A third asked that a film that is added again after a loss keep the title that a stopped host has. With a configured id the earlier
+addition is current anyway. With a random one, a live import's title now applies if it precedes the current addition.
+
 ## Mistakes
 
 - The first version deleted a superseded torrent before the entry that replaces it was on disk. After a crash without etcd, the

@@ -1,5 +1,7 @@
 #include "catalogue/catalogue_replica.hpp"
 
+#include <ranges>
+
 #include "core/hash.hpp"
 #include "core/metrics.hpp"
 
@@ -10,6 +12,10 @@ namespace {
 constexpr std::string_view fleet_id_name = ".fleet";
 constexpr std::string_view single_host_prefix = "single-host/";
 constexpr int imports_per_iteration = 100;
+
+std::string get_former_fleet_file_name(const std::string& fleet_id) {
+  return fmt::format("catalogue/former-fleet-{:016x}", compute_checksum(fleet_id));
+}
 
 FilmEntry parse_entry(std::string_view value) { return Json::parse(value).get<FilmEntry>(); }
 
@@ -43,6 +49,7 @@ bool has_same_source(const FilmRecord& previous, const FilmRecord& next) {
 CatalogueReplica::CatalogueReplica(const ReplicationContext& context, Hooks hooks)
     : loop_(context.loop),
       etcd_(context.etcd),
+      files_(context.files),
       hooks_(std::move(hooks)),
       map_(context, film_map_name, catalogue_topic, *this, "restore an export or add the missing films again") {
   // A crash during an import leaves entries of two fleets.
@@ -101,7 +108,7 @@ Task<std::int64_t> CatalogueReplica::establish_fleet_id() {
       log_info("fleet_id_set", {{"fleet_id", stored.value}, {"previous_fleet_id", fleet_id_}});
       fleet_id_ = stored.value;
       has_foreign_entries_ = true;
-      map_.get_copy().set_cursor({});
+      map_.reset_cursor();
     }
   }
   co_await import_entries();
@@ -112,18 +119,43 @@ Task<> CatalogueReplica::import_entries() {
   const Subscription lock = co_await import_mutex_.acquire();
   int import_count = 0;
   while (std::exchange(has_foreign_entries_, false)) {
-    for (const std::string& key : map_.list_keys()) {
-      if (std::string value = dump_json(*read_entry(FilmId(key))); value != *map_.find_value(key)) {
-        map_.replace_value(key, std::move(value));
-        if (++import_count % imports_per_iteration == 0) {
-          co_await loop_.sleep_for(1ms);
-        }
+    std::map<std::string, ShardedMap::Shard> entries_by_fleet;
+    for (const auto& [key, item] : std::views::join(map_.get_copy().get_shards())) {
+      entries_by_fleet[parse_entry(item.value).fleet_id][key] = item;
+    }
+    entries_by_fleet[fleet_id_].clear();
+    for (auto& [fleet_id, entries] : entries_by_fleet) {
+      co_await exchange_former_entries(fleet_id, entries);
+    }
+    for (const auto& [key, item] : std::views::join(std::views::values(entries_by_fleet))) {
+      map_.merge_value(key, dump_json(import_entry(parse_entry(item.value), fleet_id_)));
+      if (++import_count % imports_per_iteration == 0) {
+        co_await loop_.sleep_for(1ms);
       }
     }
   }
   if (import_count > 0) {
     log_info("catalogue_imported", {{"fleet_id", fleet_id_}, {"entry_count", import_count}});
     loop_.spawn(map_.get_copy().flush());
+  }
+}
+
+Task<> CatalogueReplica::exchange_former_entries(std::string fleet_id, ShardedMap::Shard& entries) {
+  try {
+    co_await run_blocking(loop_, [&] {
+      const bool is_leaving = !entries.empty();
+      const std::string name = get_former_fleet_file_name(fleet_id);
+      const std::optional<Bytes> stored = files_.read_file(name);
+      ShardedMap::Shard all_entries = entries;
+      all_entries.merge(stored ? ShardedMap::decode_shard(stored->view()) : ShardedMap::Shard());
+      if (!is_leaving) {
+        entries = std::move(all_entries);
+      } else if (!fleet_id.starts_with(single_host_prefix)) {
+        files_.write_file(name, ShardedMap::encode_shard(all_entries));
+      }
+    });
+  } catch (const std::runtime_error& error) {
+    log_warning("catalogue_snapshot_failed", {{"reason", error.what()}});
   }
 }
 
@@ -138,6 +170,7 @@ std::optional<std::string> CatalogueReplica::join_values(const std::string& key,
   }
   // One of the two hosts has yet to read the id from etcd, and will import its entries then.
   if (entry.fleet_id != fleet_id_) {
+    request_fleet_id_check();
     return std::nullopt;
   }
   for (const auto& [id, addition] : entry.additions) {
@@ -187,13 +220,19 @@ void CatalogueReplica::update_record(const FilmId& film, const FilmEntry& entry)
   film_gauge.Set(static_cast<double>(films_.size()));
 }
 
+void CatalogueReplica::request_fleet_id_check() {
+  if (!fleet_id_check_ || fleet_id_check_->is_ready()) {
+    fleet_id_check_ = start_task(loop_, establish_fleet_id());
+  }
+}
+
 void CatalogueReplica::inspect_batch(const ChangeBatch& batch) {
   const auto is_other_fleet_id = [this](const EtcdEntry& entry) {
     return entry.get_name() == fleet_id_name && entry.value != fleet_id_;
   };
   // The relay may lag behind etcd, so only a direct read changes the id.
   if (std::ranges::any_of(batch.entries, is_other_fleet_id)) {
-    start_task(loop_, establish_fleet_id());
+    request_fleet_id_check();
     throw Error(ErrorCode::catalogue_unavailable, "etcd has another fleet id than this host");
   }
 }

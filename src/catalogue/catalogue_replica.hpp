@@ -64,16 +64,22 @@ class CatalogueReplica : private ReplicatedMap::Mediator {
   Task<> prepare_write_back(std::string key) override { return hooks_.prepare_write_back(FilmId(std::move(key))); }
 
   void update_record(const FilmId& film, const FilmEntry& entry);
+  void request_fleet_id_check();
   Task<> import_entries();
+  /// Saves the `entries` of a fleet that this host is leaving, or if there are none, loads those that it has saved. An
+  /// import renames every tombstone, so without them a snapshot of that fleet's etcd would undo its later commands.
+  Task<> exchange_former_entries(std::string fleet_id, ShardedMap::Shard& entries);
 
   EventLoop& loop_;
   Etcd* etcd_;
+  StateFiles files_;
   Hooks hooks_;
   ReplicatedMap map_;
   std::string fleet_id_;
   /// This process has read `fleet_id_` from etcd, so it may store it there again after a loss of etcd's data.
   bool is_fleet_id_confirmed_ = false;
   bool has_foreign_entries_ = false;
+  std::optional<Future<std::int64_t>> fleet_id_check_;
   Semaphore import_mutex_{loop_, 1};
   HybridClock clock_;
   /// A parsed entry takes about ten times the memory of its text, so only those in recent use are kept.

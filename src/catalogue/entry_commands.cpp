@@ -144,6 +144,15 @@ std::shared_ptr<const FilmRecord> derive_record(const FilmId& film, const FilmEn
   auto record = std::make_shared<FilmRecord>(derive_record(film, *current));
   for (const Addition& addition : std::views::values(entry.additions)) {
     record->removal_version = std::max(record->removal_version, addition.removed_at);
+    // The previous fleet may be this one before a loss of etcd's data, and an `add` that had found the film would have
+    // kept its title.
+    if (const auto title = addition.groups.find("operator_title");
+        !record->has_custom_title && addition.import_count == 1 && addition.is_live() &&
+        is_generated_fleet_id(entry.fleet_id) && title != addition.groups.end() &&
+        title->second.written_at < current->added_at && title->second.value.contains("title")) {
+      record->title = title->second.value.at("title");
+      record->has_custom_title = true;
+    }
   }
   try {
     validate_record(*record);

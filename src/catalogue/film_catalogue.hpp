@@ -21,7 +21,7 @@ class PreviousCatalogue {
   virtual Task<std::string> fetch_fleet_id() = 0;
   /// Returns once the replica has those entries.
   virtual Task<> follow_etcd() = 0;
-  /// Joins the film's entry into the replica, and returns whether it exists.
+  /// Joins the film's entry into the replica, and returns whether the previous release has the film.
   virtual Task<bool> refresh_entry(FilmId film) = 0;
   /// Stores the result of `plan` in the form that the previous release reads.
   virtual Task<bool> modify_entry(FilmId film, Planner plan) = 0;

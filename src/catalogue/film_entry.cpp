@@ -30,12 +30,6 @@ std::string import_addition_id(const std::string& id, const std::string& previou
 /// version is exact as a JSON number.
 constexpr Mark conflicting_request{PinStatus::suspended, (Timestamp{1} << 53) - 1};
 
-/// Returns whether `fleet_id` has the format of FilmCatalogue::choose_fleet_id()'s random ids. Only such a fleet can
-/// be the result of a loss of etcd's data.
-bool is_generated_fleet_id(std::string_view fleet_id) {
-  return fleet_id.size() == 16 && fleet_id.find_first_not_of("0123456789abcdef") == std::string_view::npos;
-}
-
 /// The hosts of one fleet order a converted request by its version, so it does not count.
 bool has_unconverted_live_request(const Addition& addition) {
   return std::ranges::any_of(std::views::values(addition.requests), [](const Mark& request) {
@@ -131,6 +125,20 @@ std::vector<std::string> Addition::list_current_torrents() const {
   return digests;
 }
 
+Timestamp Addition::get_latest_timestamp() const {
+  Timestamp latest = std::max(added_at, removed_at);
+  for (const auto& is_current : std::views::values(torrents)) {
+    latest = std::max(latest, is_current.written_at);
+  }
+  for (const SourceIndex& index : std::views::values(indexes)) {
+    latest = std::max(latest, index.members.written_at);
+  }
+  for (const auto& group : std::views::values(groups)) {
+    latest = std::max(latest, group.written_at);
+  }
+  return latest;
+}
+
 void Addition::join(const Addition& other) {
   added_at = std::max(added_at, other.added_at);
   removed_at = std::max(removed_at, other.removed_at);
@@ -146,10 +154,13 @@ void Addition::join(const Addition& other) {
 const Addition* FilmEntry::find_current_addition() const {
   const Addition* current = nullptr;
   bool has_native_addition = false;
+  // Equal times mean one addition that has come through different fleets.
+  const auto get_rank = [](const Addition& addition) {
+    return std::tuple(addition.import_count, addition.added_at, -addition.get_latest_timestamp());
+  };
   for (const Addition& addition : std::views::values(additions)) {
     has_native_addition = has_native_addition || addition.import_count == 0;
-    if (addition.is_live() && (current == nullptr || std::tie(addition.import_count, addition.added_at) <
-                                                         std::tie(current->import_count, current->added_at))) {
+    if (addition.is_live() && (current == nullptr || get_rank(addition) < get_rank(*current))) {
       current = &addition;
     }
   }
@@ -177,18 +188,13 @@ const Addition* FilmEntry::find_restorable_addition() const {
 Timestamp FilmEntry::get_latest_timestamp() const {
   Timestamp latest = 0;
   for (const Addition& addition : std::views::values(additions)) {
-    latest = std::max({latest, addition.added_at, addition.removed_at});
-    for (const auto& is_current : std::views::values(addition.torrents)) {
-      latest = std::max(latest, is_current.written_at);
-    }
-    for (const SourceIndex& index : std::views::values(addition.indexes)) {
-      latest = std::max(latest, index.members.written_at);
-    }
-    for (const auto& group : std::views::values(addition.groups)) {
-      latest = std::max(latest, group.written_at);
-    }
+    latest = std::max(latest, addition.get_latest_timestamp());
   }
   return latest;
+}
+
+bool is_generated_fleet_id(std::string_view fleet_id) {
+  return fleet_id.size() == 16 && fleet_id.find_first_not_of("0123456789abcdef") == std::string_view::npos;
 }
 
 FilmEntry join_entries(FilmEntry left, const FilmEntry& right) {

@@ -73,6 +73,7 @@ struct Addition {
   PinStatus get_status() const;
   bool is_live() const { return get_status() == PinStatus::live; }
   std::vector<std::string> list_current_torrents() const;
+  Timestamp get_latest_timestamp() const;
   void join(const Addition& other);
 };
 
@@ -92,6 +93,10 @@ struct FilmEntry {
 
 void to_json(Json& output, const FilmEntry& entry);
 void from_json(const Json& input, FilmEntry& entry);
+
+/// Returns whether `fleet_id` has the format of FilmCatalogue::choose_fleet_id()'s random ids. Only such a fleet can
+/// be the result of a loss of etcd's data.
+bool is_generated_fleet_id(std::string_view fleet_id);
 
 /// The only merge of entries. Throws std::logic_error unless both have the same `fleet_id`; see import_entry().
 FilmEntry join_entries(FilmEntry left, const FilmEntry& right);

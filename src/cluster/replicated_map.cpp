@@ -127,10 +127,6 @@ bool ReplicatedMap::merge_value(const std::string& key, std::string_view value) 
   return is_changed;
 }
 
-void ReplicatedMap::replace_value(const std::string& key, std::string value) {
-  store_value(key, std::move(value), false);
-}
-
 void ReplicatedMap::erase_key(const std::string& key) {
   unpublished_keys_.erase(key);
   copy_.erase_item(key);

@@ -75,8 +75,6 @@ class ReplicatedMap {
   /// Joins `value` into the copy, and returns whether that has changed it. It reaches the disk and etcd in the
   /// background.
   bool merge_value(const std::string& key, std::string_view value);
-  /// Like merge_value(), but without a join: for a change of representation that every host makes by itself.
-  void replace_value(const std::string& key, std::string value);
   /// Forgets `key` on this host only. Mediator::join_values() must ignore it from then on.
   void erase_key(const std::string& key);
   /// Makes the result of `plan` durable, in etcd or on the disk of a host that runs alone, and then visible. No other
@@ -91,6 +89,11 @@ class ReplicatedMap {
 
   /// Returns once the copy has all that etcd has. From then on it follows etcd and writes back.
   Task<> follow_etcd();
+  /// Reads all of etcd's values again, also after a restart.
+  void reset_cursor() {
+    copy_.set_cursor({});
+    follower_.restart();
+  }
   /// Joins the shards of `peer` whose `digests` differ from this copy's. Throws the Error of a call.
   Task<> copy_shards(HostId peer, ShardedMap::Digests digests, std::stop_token stop = {});
   /// Joins the copies of `peer_count` random hosts, draining ones included. If `offers_copy`, each whose copy differs

@@ -26,13 +26,13 @@ LegacyCatalogue::LegacyCatalogue(FilmCatalogue& catalogue)
   }
 }
 
-Task<bool> LegacyCatalogue::is_in_use() {
-  co_return hosts_.has_previous_release() || !(co_await etcd_->read_range(film_topic.get_range(), 1)).entries.empty();
+Task<bool> LegacyCatalogue::has_keys() {
+  co_return !(co_await etcd_->read_range(film_topic.get_range(), 1)).entries.empty();
 }
 
 /// The disks of the hosts that have followed this etcd have its epoch too, so their entries need no import.
 Task<std::string> LegacyCatalogue::fetch_fleet_id() {
-  if (!co_await is_in_use()) {
+  if (!co_await has_keys()) {
     co_return "";
   }
   co_return (co_await etcd_->read_key("epoch")).value;
@@ -45,7 +45,7 @@ Task<> LegacyCatalogue::follow_etcd() {
   };
   for (ExponentialBackoff backoff(250ms, 2s);; co_await backoff.wait(loop_)) {
     try {
-      if (co_await is_in_use()) {
+      if (hosts_.has_previous_release() || co_await has_keys()) {
         start_following();
       }
       break;
@@ -84,7 +84,10 @@ Task<bool> LegacyCatalogue::refresh_entry(FilmId film) {
   co_await replica_.establish_fleet_id();
   const EtcdEntry stored = co_await etcd_->read_key(film_topic.get_key(film.value));
   apply_entry(stored);
-  co_return !stored.value.empty();
+  // etcd may have lost the key of a film that the hosts of the previous release still have.
+  const std::shared_ptr<const FilmEntry> entry = replica_.read_entry(film);
+  const Addition* const addition = entry->find_current_addition();
+  co_return !stored.value.empty() || (addition != nullptr && addition->requests.contains(converted_id));
 }
 
 Task<bool> LegacyCatalogue::modify_entry(FilmId film, Planner plan) {

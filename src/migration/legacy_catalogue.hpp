@@ -21,7 +21,7 @@ class LegacyCatalogue : public PreviousCatalogue {
   Task<bool> modify_entry(FilmId film, Planner plan) override;
 
  private:
-  Task<bool> is_in_use();
+  Task<bool> has_keys();
   void apply_entry(const EtcdEntry& stored);
   void apply_batch(const ChangeBatch& batch);
   Task<> delete_converted_keys();

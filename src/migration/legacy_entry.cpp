@@ -3,11 +3,6 @@
 #include "catalogue/entry_commands.hpp"
 
 namespace playhead {
-namespace {
-
-constexpr auto converted_id = "converted";
-
-}  // namespace
 
 FilmEntry convert_legacy_entry(const Json& legacy_entry, const std::string& fleet_id, Timestamp default_version) {
   const Timestamp stored_version = legacy_entry.value("version", Timestamp());
@@ -22,19 +17,20 @@ FilmEntry convert_legacy_entry(const Json& legacy_entry, const std::string& flee
   // Release 0.3.0 indexes a film without clearing the flag.
   record.is_source_undecided = record.is_source_undecided && record.state != FilmState::ready;
   Addition addition = make_addition(record, version);
+  // A write that leaves a part alone may have missed a change of it or dropped members of it, and must not replace it.
+  const auto get_version = [version, versions = legacy_entry.value("change_versions", Json())](const char* part) {
+    return versions.is_object() ? versions.value(part, version) : version;
+  };
+  addition.groups.at("operator_title").written_at = get_version("title");
   // The revision of a request that has yet to be indexed orders it with the removals of its episodes.
   addition.added_at = stored_version == 0 && record.is_file_undecided ? version : record.addition_version;
   addition.removed_at = record.removal_version;
   addition.requests[converted_id] = {PinStatus::live, version};
-  addition.pins[converted_id] = {{record.keep == false ? PinStatus::suspended : PinStatus::live, version},
+  addition.pins[converted_id] = {{record.keep == false ? PinStatus::suspended : PinStatus::live, get_version("keep")},
                                  record.keep.value_or(false)};
   addition.torrents[legacy_entry.at("torrent_digest")] = {version, true};
   SourceIndex index{.members = addition.indexes.begin()->second.members};
-  // A write that leaves the index alone may have dropped members of it, and must not replace it.
-  if (const Json change_versions = legacy_entry.value("change_versions", Json()); change_versions.is_object()) {
-    index.members.written_at =
-        std::max(change_versions.value("index", version), change_versions.value("source", version));
-  }
+  index.members.written_at = std::max(get_version("index"), get_version("source"));
   addition.indexes = {{converted_id, std::move(index)}};
   return {fleet_id, {{converted_id, std::move(addition)}}};
 }

@@ -4,6 +4,9 @@
 
 namespace playhead {
 
+/// The id of the addition, the request and the pin of a converted entry.
+inline constexpr auto converted_id = "converted";
+
 /// Converts the entry of a film as the releases up to 0.3.0 and their successor stored it, on a disk or in etcd.
 /// `default_version` stands in for the version that only the last of them wrote. Throws Json::exception.
 ///

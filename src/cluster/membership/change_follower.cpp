@@ -42,6 +42,9 @@ Task<> ChangeFollower::poll_relays() {
     if (const std::pair inputs(hosts_.get_version(), failure_count_); std::exchange(selected_for, inputs) != inputs) {
       relay = select_relay();
     }
+    if (std::exchange(is_restart_due_, false)) {
+      cursor_ = {};
+    }
     Duration delay{};
     try {
       const ChangeBatch batch = co_await poll_relay(relay);

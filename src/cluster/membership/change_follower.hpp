@@ -22,6 +22,8 @@ class ChangeFollower {
 
   /// Starts after `cursor`, and returns once all changes have been delivered.
   Task<> start(ChangeCursor cursor);
+  /// Delivers the whole topic again.
+  void restart() { is_restart_due_ = true; }
 
  private:
   Task<> poll_relays();
@@ -34,6 +36,7 @@ class ChangeFollower {
   Topic topic_;
   std::function<void(const ChangeBatch&)> on_batch_;
   ChangeCursor cursor_;
+  bool is_restart_due_ = false;
   std::int64_t failure_count_ = 0;
   Future<> started_;
 };

@@ -41,7 +41,7 @@ void HostRoster::clear_entries() {
     map_.erase_key(host.value);
   }
   entries_.clear();
-  map_.get_copy().set_cursor({});
+  map_.reset_cursor();
 }
 
 void HostRoster::replace_host(HostId previous_host, Duration timeout) {

@@ -1,8 +1,6 @@
 #include <random>
 #include <thread>
 
-#include <gtest/gtest-spi.h>
-
 #include "catalogue_fixture.hpp"
 
 // Losses and snapshots of etcd, moved hosts and foreign exports.
@@ -99,7 +97,7 @@ TEST_P(DataLossTest, SnapshotUndoesNoCommandAndNoAdditionThatFollowsARemoval) {
   EXPECT_THAT(list_films(0), ElementsAre("film"));
 }
 
-TEST_P(DataLossTest, ReleaseAtAStaleHostOverridesAnEarlierKeep) {
+TEST_P(DataLossTest, KeepSurvivesAReleaseThatHasNotReadItButNotTheNextOne) {
   start_with_film(2);
   const auto restore_etcd = etcd.save_snapshot();
   kill_host(1);
@@ -112,8 +110,10 @@ TEST_P(DataLossTest, ReleaseAtAStaleHostOverridesAnEarlierKeep) {
   start_and_settle(0);
 
   expect_convergence();
-  // Expected to fail: a release marks only the pins that it has read.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_record(0).keep, false), "keep");
+  EXPECT_EQ(get_record(0).keep, true);
+  modify_film(1, [](FilmRecord& record) { record.set_keep(false); });
+  expect_convergence();
+  EXPECT_EQ(get_record(0).keep, false);
 }
 
 TEST_P(DataLossTest, ConcurrentTrackersAreMerged) {
@@ -150,15 +150,13 @@ TEST_P(DataLossTest, RestoredFilmThatAnotherFleetAddedAgainUndoesNoCommand) {
   start_and_settle(0);
 
   expect_convergence();
-  if (cluster_options.fleet_id.empty()) {
-    // Expected to fail: the data loss has made a new fleet, whose entry hides the imported one.
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_record(0).title, "Custom"), "title");
-  } else {
-    EXPECT_EQ(get_record(0).title, "Custom");
-  }
+  EXPECT_EQ(get_record(0).title, "Custom");
+  rename_film(1, "Later");
+  expect_convergence();
+  EXPECT_EQ(get_record(0).title, "Later");
 }
 
-TEST_P(DataLossTest, RestartedHostWritesItsRemovalOverAFilmOfAnotherOrigin) {
+TEST_P(DataLossTest, AdditionSurvivesARemovalThatHasNotReadItButNotTheNextOne) {
   start_with_film(1);
   const auto restore_etcd = etcd.save_snapshot();
   add_film_after_data_loss(1);
@@ -169,8 +167,41 @@ TEST_P(DataLossTest, RestartedHostWritesItsRemovalOverAFilmOfAnotherOrigin) {
   start_and_settle(1);
 
   expect_convergence();
-  // Expected to fail: a removal marks only the additions that it has read.
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_films(1), IsEmpty()), "list_films");
+  EXPECT_THAT(list_films(1), ElementsAre("film"));
+  remove_film(1, "film");
+  expect_convergence();
+  EXPECT_THAT(list_films(1), IsEmpty());
+}
+
+TEST_P(DataLossTest, SnapshotFromBeforeADataLossUndoesNoRemoval) {
+  start_with_film(1);
+  const auto restore_etcd = etcd.save_snapshot();
+  remove_film(0, "film");
+  stop_hosts();
+  etcd.erase_data();
+  start_and_settle(0);
+  stop_hosts();
+  restore_etcd();
+
+  start_and_settle(0);
+
+  expect_convergence();
+  EXPECT_THAT(list_films(0), IsEmpty());
+}
+
+TEST_P(DataLossTest, RunningHostFollowsASnapshotThatIsRestoredJustAfterADataLoss) {
+  start_with_film(1);
+  const std::string fleet_id = get_entry(0).fleet_id;
+  for (Duration delay = 20ms; delay < 400ms; delay += 20ms) {
+    const auto restore_etcd = etcd.save_snapshot();
+    etcd.erase_data();
+    // A host that starts at this moment chooses an id.
+    time.run_task(operator_loop, operator_client->write_key({"catalogue/.fleet", "0123456789abcdef"}));
+    time.advance(delay);
+    restore_etcd();
+    time.advance(20s);
+    EXPECT_EQ(get_entry(0).fleet_id, fleet_id) << to_seconds(delay);
+  }
 }
 
 TEST_P(DataLossTest, JoiningHostReleasesNoFilmOfAnotherOrigin) {
@@ -265,6 +296,22 @@ TEST_F(ForeignStateTest, HostThatReturnsFromATrialFleetBringsNoneOfItsCommands) 
 
   expect_unchanged_film(original);
   EXPECT_THAT(list_films(0), ElementsAre("film", "other"));
+}
+
+TEST_F(ForeignStateTest, TitleFromATrialFleetDoesNotApplyToTheOriginal) {
+  start_with_film(1);
+  const FilmEntry original = get_entry(0);
+  start_trial_host();
+  add_film(1, "film");
+  // The title must be later than the original's addition by the real clock.
+  std::this_thread::sleep_for(20ms);
+  rename_film(1, "Trial");
+  time.advance(5s);
+  kill_host(1);
+
+  start_and_settle(1);
+
+  expect_unchanged_film(original);
 }
 
 TEST_F(ForeignStateTest, ExportOfATrialFleetRemovesNothingEvenInAnEmptiedEtcd) {

@@ -198,6 +198,94 @@ TEST_F(MigrationTest, BothReleasesSeeEachOthersChangesWhileOtherCommandsWait) {
   remove_film(0, "film");
 }
 
+/// Host 0 is upgraded, and host 9 has the previous release, when etcd loses its data.
+struct MixedFleetDataLossTest : MigrationTest, testing::WithParamInterface<std::tuple<bool, bool>> {
+  MixedFleetDataLossTest() {
+    register_previous_release();
+    write_key("films/film", previous_entry);
+    start_and_settle(0);
+    if (restarts_upgraded_host) {
+      stop_hosts();
+    }
+    etcd.erase_data();
+    time.run_task(operator_loop, operator_client->write_key({"epoch", "second-epoch"}));
+    register_previous_release();
+    restarts_upgraded_host ? start_and_settle(0) : time.advance(20s);
+  }
+
+  /// Host 9 stores what etcd has.
+  void follow_etcd() {
+    if (const EtcdEntry stored = read_key("films/film"); !stored.value.empty()) {
+      previous_entry = Json::parse(stored.value);
+    }
+  }
+
+  /// Host 9 writes its whole entry, in which it has changed only the library's progress.
+  void write_progress() {
+    const Timestamp version = previous_entry.at("version");
+    previous_entry.merge_patch({{"version", 2 * clock_version},
+                                {"change_versions", {{"title", version}, {"keep", version}}},
+                                {"record", {{"was_stalled", true}}}});
+    write_key("films/film", previous_entry);
+    time.advance(5s);
+  }
+
+  void stop_previous_release() {
+    etcd.delete_prefix(get_host_key(get_host_id(9)));
+    time.advance(20s);
+  }
+
+  void rename_and_release_film() {
+    rename_film(0, "Renamed");
+    modify_film(0, [](FilmRecord& record) { record.set_keep(false); });
+  }
+
+  void finish_upgrade_and_expect_commands() {
+    write_legacy_disk(9, {{"film", previous_entry}}, "second-epoch");
+    start_and_settle(9);
+    expect_convergence();
+    EXPECT_EQ(get_record(9).title, "Renamed");
+    EXPECT_EQ(get_record(9).keep, false);
+    EXPECT_EQ(etcd.count_keys("films/"), 0);
+  }
+
+  const bool restarts_upgraded_host = std::get<0>(GetParam());
+  const bool writes_progress = std::get<1>(GetParam());
+  Json previous_entry = make_legacy_entry("Title", clock_version);
+};
+
+TEST_P(MixedFleetDataLossTest, CommandsReachThePreviousReleaseAndSurviveItsUpgrade) {
+  rename_and_release_film();
+  follow_etcd();
+  EXPECT_EQ(previous_entry.at("record").at("title"), "Renamed");
+  if (writes_progress) {
+    write_progress();
+  }
+  stop_previous_release();
+  finish_upgrade_and_expect_commands();
+}
+
+TEST_P(MixedFleetDataLossTest, CommandsSurviveAWriteOfAHostThatHasMissedThem) {
+  rename_and_release_film();
+  if (writes_progress) {
+    write_progress();
+  }
+  stop_previous_release();
+  finish_upgrade_and_expect_commands();
+}
+
+TEST_P(MixedFleetDataLossTest, CommandsWhileTheLastHostIsBeingUpgradedSurvive) {
+  if (writes_progress) {
+    write_progress();
+  }
+  stop_previous_release();
+  rename_and_release_film();
+  finish_upgrade_and_expect_commands();
+}
+
+INSTANTIATE_TEST_SUITE_P(RestartAndProgress, MixedFleetDataLossTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
+
 TEST_F(MigrationTest, UpgradedHostsPollNoRelayOfThePreviousRelease) {
   constexpr int previous_host_count = 20;
   fleet_version = 0;
