@@ -429,6 +429,7 @@ paths:
                   run_count: {type: integer}
                   uncopied_film_count: {type: integer}
                   uncopied_segment_count: {type: integer}
+                  uncopied_member_shard_count: {type: integer}
         default: *error
 
   /v1/health:
@@ -557,6 +558,232 @@ paths:
             example: {member: ada}
       responses:
         "200": {description: The token., content: {application/json: {schema: {type: object, required: [token]}}}}
+        default: *error
+
+  /v1/titles:
+    get:
+      summary: List films and series with the member's progress
+      description: A series is one item. An episode is listed by itself if the query matches it and not its series.
+      security: *viewer
+      parameters:
+        - {$ref: "#/components/parameters/Query"}
+        - {$ref: "#/components/parameters/Offset"}
+        - &title_limit {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 1000, default: 100}}
+        - {name: order, in: query, description: "`added` lists the newest first.", schema: {enum: [title, added], default: title}}
+        - {name: kind, in: query, schema: {enum: [film, series]}}
+      responses:
+        "200": {$ref: "#/components/responses/Titles"}
+        default: *error
+
+  /v1/series/{series_id}:
+    parameters:
+      - {name: series_id, in: path, required: true, schema: {type: string}}
+    get:
+      summary: List a series' episodes in numeric order
+      description: The reply also has the members of the series' item, and `next_film_id`, the episode to play.
+      security: *viewer
+      parameters: [{$ref: "#/components/parameters/Offset"}, *title_limit]
+      responses:
+        "200": {$ref: "#/components/responses/Titles"}
+        default: *error
+
+  /v1/me:
+    get:
+      summary: Read the member's name and languages
+      description: The member is the token's `sub` claim. Without one, this route and those that change anything below it give 403.
+      security: *viewer
+      responses:
+        "200":
+          description: The languages are those of the latest choice of tracks in any film.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [member, device_id, audio_language, subtitle_language]
+                additionalProperties: false
+                properties:
+                  member: {type: string}
+                  device_id: {type: [string, "null"], description: For the token of a paired browser.}
+                  audio_language: {type: [string, "null"]}
+                  subtitle_language: {type: [string, "null"], description: A language tag or `off`.}
+        default: *error
+
+  /v1/me/continue:
+    get:
+      summary: List the films that the member has begun, and the episode to go on with in each series, the latest first
+      security: *viewer
+      parameters: [{$ref: "#/components/parameters/Offset"}, *title_limit]
+      responses:
+        "200": {$ref: "#/components/responses/Titles"}
+        default: *error
+
+  /v1/me/films/{film_id}:
+    parameters:
+      - {$ref: "#/components/parameters/FilmId"}
+    get:
+      summary: Read a film with the member's progress
+      security: *viewer
+      responses:
+        "200": &film_progress
+          description: The film's item, with `next_episode` (an item or null) and `is_progress_known`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Title"}}}
+        default: *error
+    put:
+      summary: Set a position, a watched mark or tracks
+      description: Hosts record the positions of viewings and links by themselves. A track also sets the member's language.
+      security: *viewer
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                position_s: {type: number, minimum: 0, description: 0 takes the film out of /v1/me/continue.}
+                is_watched: {type: boolean, description: True also sets the position to 0.}
+                audio_track: {type: string}
+                subtitle_track: {type: string, description: A track or `off`.}
+                only_if_absent: {type: boolean, description: "The values lose to every other write, earlier or later."}
+            example: {position_s: 60, subtitle_track: "off"}
+      responses:
+        "200": *film_progress
+        default: *error
+
+  /v1/me/devices:
+    get:
+      summary: List the member's devices, the oldest first
+      security: *viewer
+      responses:
+        "200":
+          description: The devices that have access.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [devices]
+                properties: {devices: {type: array, items: {$ref: "#/components/schemas/Device"}}}
+        default: *error
+    post:
+      summary: Make a URL for Kodi, VLC, Infuse or Stremio
+      description: devices.md describes what is below that URL. A paired browser's token, or one for a single film, gets 403.
+      security: *viewer
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                name: {type: string, default: Player, description: It is cut to 100 bytes.}
+                rendition: {type: string, default: original, description: "`original`, `auto`, `source`, or a height such as `720p`."}
+            example: {name: Kodi}
+      responses:
+        "200": &device
+          description: The device. Only the reply that makes a URL has it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Device"}}}
+        default: *error
+
+  /v1/me/devices/{device_id}:
+    parameters:
+      - {name: device_id, in: path, required: true, schema: {type: string}}
+    delete:
+      summary: End a device's URL or token, with its viewings and links
+      description: A paired browser may remove only itself.
+      security: *viewer
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        "202": {description: Hosts have the removal and etcd does not yet., content: {application/json: {}}}
+        default: *error
+
+  /v1/pairings:
+    post:
+      summary: Get a code for a browser to show
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {name: {type: string, default: Browser}}}
+            example: {name: Living room}
+      responses:
+        "200":
+          description: The browser shows `code` and keeps `secret`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [code, secret, expires_in_s]
+                properties: {code: {type: string}, secret: {type: string}, expires_in_s: {type: number}}
+        default: *error
+
+  /v1/pairings/poll:
+    post:
+      summary: Wait up to 5 s for the approval of a code
+      description: After a 404, the browser begins a new pairing.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [secret], properties: {secret: {type: string}}}
+      responses:
+        "200":
+          description: Once it is approved, the browser's viewer token, which lasts ten years.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [state]
+                properties: {state: {enum: [pending, approved]}, token: {type: string}, device_id: {type: string}}
+        default: *error
+
+  /v1/pairings/approve:
+    post:
+      summary: Sign in the browser that shows a code
+      description: A wrong, expired or used code gets 404, and too many of those 429.
+      security: *viewer
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [code]
+              properties:
+                code: {type: string, description: "Case, spaces and dashes are ignored."}
+                name: {type: string, description: Replaces the browser's own.}
+      responses:
+        "200": *device
+        default: *error
+
+  /v1/member-state:
+    get:
+      summary: Export a page of the members' progress and devices
+      security: *admin
+      parameters:
+        - {name: after, in: query, description: The `next` of the previous page., schema: {type: string}}
+      responses:
+        "200":
+          description: A page may be empty. The last has no `next`.
+          content:
+            application/json:
+              schema: &member_state
+                type: object
+                required: [entries]
+                properties:
+                  entries:
+                    type: array
+                    items: {type: object, required: [fields], properties: {key: {type: string}, fields: {type: string}}}
+                  next: {type: [string, "null"]}
+        default: *error
+    post:
+      summary: Join exported entries into the members' state
+      description: It undoes no later change. Removals of devices are revocations, so restore those first.
+      security: *admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: *member_state
+            example: {entries: []}
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
         default: *error
 
   /v1/viewings:
@@ -735,6 +962,7 @@ paths:
           in: query
           description: The default subtitle track, or `off`. A plain link burns a bitmap track into its transcodes.
           schema: {type: string}
+        - {name: redirected, in: query, description: Gives a DASH manifest an absolute base URL., schema: {type: boolean}}
       responses:
         "200": {$ref: "#/components/responses/Playlist"}
         default: *error
@@ -884,6 +1112,17 @@ components:
     FilmId:
       description: The change is durable.
       content: {application/json: {schema: {type: object, required: [film_id], properties: {film_id: {type: string}}}}}
+    Titles:
+      description: One page. If the member's state is unreachable, `is_progress_known` is false and the items have none.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [items, total_count, is_progress_known]
+            properties:
+              items: {type: array, items: {$ref: "#/components/schemas/Title"}}
+              total_count: {type: integer}
+              is_progress_known: {type: boolean}
     Playlist: {description: Its URIs are relative., content: {application/vnd.apple.mpegurl: {}}}
     Media: {description: The whole object or the requested range., content: {video/mp4: {}, audio/mp4: {}, text/vtt: {}}}
 
@@ -896,7 +1135,7 @@ components:
         retryable: {type: boolean}
         message: {type: string}
         restate_token: {type: string, description: With `restate_required`.}
-        reason: {enum: [profile_changed, partition, member_revoked, link_revoked, expired, secret_retired]}
+        reason: {enum: [profile_changed, partition, member_revoked, link_revoked, device_removed, stream_limit, expired, secret_retired]}
         available_renditions: {type: array, items: {type: string}, description: With `over_capacity`.}
 
     Statement:
@@ -986,6 +1225,41 @@ components:
         chapters:
           type: array
           items: {type: object, properties: {start_s: {type: number}, title: {type: string}}}
+
+    Title:
+      oneOf:
+        - type: object
+          description: A film or an episode. It also has all members of Film.
+          required: [kind, film_id, title, added_at_s, position_s, is_watched, audio_track, subtitle_track]
+          properties:
+            kind: {const: film}
+            added_at_s: {type: integer}
+            position_s: {type: number}
+            is_watched: {type: boolean}
+            audio_track: {type: [string, "null"], description: "The member's choice in this film, or else by language. Null for the default."}
+            subtitle_track: {type: [string, "null"], description: "The same, or `off`."}
+            series_id: {type: string, description: "For an episode, as are series_title, season and episode."}
+            series_title: {type: string}
+        - type: object
+          required: [kind, series_id, title, poster_film_id, added_at_s, episode_count, watched_count]
+          properties:
+            kind: {const: series}
+            added_at_s: {type: integer, description: That of its latest episode.}
+
+    Device:
+      type: object
+      required: [device_id, name, kind, created_at_s]
+      additionalProperties: false
+      properties:
+        device_id: {type: string}
+        name: {type: string}
+        kind: {enum: [browser, player]}
+        created_at_s: {type: integer}
+        url: {type: string, description: The root of the WebDAV tree.}
+        webdav_url: {type: string, description: The same in Kodi's form.}
+        playlist_url: {type: string, description: The same for VLC.}
+        manifest_url: {type: string, description: The Stremio add-on.}
+        stremio_url: {type: string, description: A link that installs it.}
 
     Rendition:
       type: object

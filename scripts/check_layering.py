@@ -16,6 +16,7 @@ LAYERS = [
     {"catalogue"},
     {"replication"},
     {"fleet"},
+    {"members"},
     {"coordination"},
     {"library"},
     {"migration"},

@@ -21,6 +21,7 @@
 #include "core/process_limits.hpp"
 #include "encoder_host/host_health.hpp"
 #include "indexing/film_scanner.hpp"
+#include "members/member_store.hpp"
 #include "migration/data_directory.hpp"
 #include "migration/legacy_catalogue.hpp"
 #include "net/rpc/socket_rpc.hpp"
@@ -156,6 +157,7 @@ class Host {
     const auto viewers_moved = start_task(loop_, edge_.drain());
     co_await coordination_.drain();
     co_await viewers_moved.get();
+    co_await edge_.hand_over_member_state();
     co_await edge_.finish_plain_responses(config_.edge.drain_timeout);
     server_.store_unresumable_responses();
     co_await edge_.finish_plain_responses(config_.edge.hold_timeout);
@@ -300,9 +302,10 @@ class Host {
   FilmScanner scanner_{
       {rpc_, membership_, catalogue_, segments_, library_, std::bind_front(&Coordination::has_viewers, &coordination_)},
       config_.encoder.scan_delay};
-  Edge edge_{{loop_, rpc_, membership_, catalogue_, cluster_.get_revocations(), production_.get_servable_segments(),
-              library_, indexes_, coordination_.get_owner_client(), secrets_, config_.edge,
-              [this] { return coordination_.describe_placement(); }, [this] { return describe_host(); },
+  MemberStore members_{rpc_, cluster_.get_host_directory(), StateFiles(storage_.get_disk(), directory_)};
+  Edge edge_{{loop_, rpc_, membership_, catalogue_, cluster_.get_revocations(), members_,
+              production_.get_servable_segments(), library_, indexes_, coordination_.get_owner_client(), secrets_,
+              config_.edge, [this] { return coordination_.describe_placement(); }, [this] { return describe_host(); },
               std::bind_front(&FilmSourceManager::read_stored, &source_manager_),
               StateFiles(storage_.get_disk(), config_.data_directory),
               std::bind_front(&Cluster::begin_drain, &cluster_)}};

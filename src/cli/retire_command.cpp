@@ -13,9 +13,11 @@ constexpr Duration poll_interval = 1s;
 
 std::string format_progress(const Json& progress) {
   const auto get_count = [&](const char* name) { return progress.at(name).get<std::int64_t>(); };
-  return fmt::format("left: {} viewers, {} owned films, {} runs; to copy: {} films, {} segments",
+  const std::int64_t shard_count = get_count("uncopied_member_shard_count");
+  return fmt::format("left: {} viewers, {} owned films, {} runs; to copy: {} films, {} segments{}",
                      get_count("viewer_count"), get_count("owned_film_count"), get_count("run_count"),
-                     get_count("uncopied_film_count"), get_count("uncopied_segment_count"));
+                     get_count("uncopied_film_count"), get_count("uncopied_segment_count"),
+                     shard_count > 0 ? fmt::format(", {} shards of members' state", shard_count) : "");
 }
 
 void retire_host(const ApiCommand& command) {

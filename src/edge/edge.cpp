@@ -19,6 +19,7 @@
 #include "edge/links/link_upgrader.hpp"
 #include "edge/links/padded_wait.hpp"
 #include "edge/local_host.hpp"
+#include "edge/member_routes.hpp"
 #include "edge/router.hpp"
 #include "edge/viewing/closed_viewing_store.hpp"
 #include "edge/viewing/font_api.hpp"
@@ -28,6 +29,7 @@
 namespace playhead {
 namespace {
 
+constexpr Duration member_hand_over_timeout = 10s;
 constexpr const char* file_path = "/v1/viewings/{viewing_id}/original/{name}";
 constexpr const char* segment_path = "/v1/viewings/{viewing_id}/{rendition}/{segment}";
 
@@ -90,7 +92,7 @@ struct Edge::Parts {
         {"GET", viewing + "/seek-point", anonymous, bind_front(&ViewingApi::find_seek_point, &viewing_api)},
         {"PUT", viewing + "/playhead", anonymous, bind_front(&ViewingApi::accept_statement, &viewing_api)},
         {"GET", viewing + "/status", anonymous, with_upgrade(&MediaApi::explain_wait)},
-        {"DELETE", viewing, anonymous, bind_front(&AccessApi::delete_viewing, &access_api)},
+        {"DELETE", viewing, anonymous, bind_front(&Parts::delete_viewing, this)},
         {"POST", "/v1/viewings", viewer, bind_front(&FileApi::open_viewing, &file_api)},
         {"GET", "/v1/viewings", admin, bind_front(&HealthApi::list_viewings, &health_api)},
         {"POST", "/v1/revocations", admin, bind_front(&AccessApi::revoke_access, &access_api)},
@@ -133,21 +135,31 @@ struct Edge::Parts {
         route.handler = bind_front(&RetirementApi::track_and_handle, &retirement_api, std::move(route.handler));
       }
     }
+    std::ranges::move(member_routes.list_routes(), std::back_inserter(routes));
     return routes;
+  }
+
+  /// The viewing's clock stops now, and not at the recorder's next scan.
+  Task<HttpResponse> delete_viewing(const ApiRequest& request) {
+    const HttpResponse response = co_await access_api.delete_viewing(request);
+    progress.read_statements();
+    co_return response;
   }
 
   EdgeDependencies host;
   MonitoredRpc rpc{host.rpc, host.membership};
   ViewingTable viewings{host.loop, host.owners, host.options, encode_hex(host.generate_bytes(8))};
   FleetClock clock{host.rpc, host.membership};
-  AccessControl access{host.loop, host.secrets, host.revocations, clock, viewings};
+  StreamLimiter limiter{host.rpc, host.membership, host.options.max_streams_per_member};
+  AccessControl access{host.loop, host.secrets, host.revocations, clock, viewings, limiter};
+  ProgressRecorder progress{host.loop, host.catalogue, viewings, host.members, limiter};
   GenerationRegister generations{rpc, host.membership, viewings};
   LinkHomes link_homes{rpc, host.membership, viewings};
   ContentSteering steering{host.loop, host.membership, link_homes};
   SegmentDelivery delivery{host.loop,    host.segments, host.indexes, host.owners,
                            host.options, viewings,      generations,  link_homes};
   IntervalProgress interval_progress{host.loop};
-  LinkSteering link_steering{host.loop, host.catalogue, host.indexes, viewings, delivery, link_homes};
+  LinkSteering link_steering{host.loop, host.catalogue, host.indexes, viewings, delivery, link_homes, progress};
   PlainLinkAdapter plain_links{host.loop, host.segments, delivery, link_steering, link_homes, interval_progress};
   RenditionFilter rendition_filter{host.loop, host.owners, host.segments};
   SeekPointFinder seek_points{host.indexes, host.owners};
@@ -158,7 +170,9 @@ struct Edge::Parts {
                      plain_links, steering,     rendition_filter};
   FileLinkAdapter file_links{host.loop, host.owners, host.read_stored,
                              viewings,  link_homes,  host.options.max_held_requests};
-  FileApi file_api{host.loop, host.catalogue, host.indexes, host.options.hold_timeout, viewing_api, file_links};
+  FileReadObserver file_reads{host.loop, link_homes, progress};
+  FileApi file_api{host.loop,   host.catalogue, host.indexes, host.options.hold_timeout,
+                   viewing_api, file_links,     file_reads};
   LinkUpgrader link_upgrader{host.loop, host.membership, host.catalogue, host.segments, host.indexes, host.secrets};
   AccessApi access_api{host.secrets, host.revocations, viewing_api};
   FilmApiContext film_context{host.loop,      host.rpc,      host.membership,
@@ -168,9 +182,11 @@ struct Edge::Parts {
                        viewings, access,          host.describe_placement, host.describe_roles};
   HealthApi health_api{rpc, host.membership, host.catalogue, host.segments,
                        std::bind_front(&StatusApi::report_health, &status_api)};
-  RetirementApi retirement_api{rpc,          host.membership,  host.segments,
-                               host.library, host.begin_drain, host.describe_roles};
+  RetirementApi retirement_api{rpc,          host.membership,  host.segments,      host.library,
+                               host.members, host.begin_drain, host.describe_roles};
   ImportPacer import_pacer{host.loop, viewings, host.options.hold_timeout};
+  MemberRoutes member_routes{
+      {film_context, host.secrets, host.revocations, host.members, access, progress, viewing_api, file_api}};
   Router router{access, list_routes()};
 };
 
@@ -246,6 +262,11 @@ bool Edge::is_admin_request(const HttpRequest& request) const {
 Task<> Edge::finish_streams() { return parts_->plain_links.finish_streams(parts_->host.options.drain_timeout); }
 
 Task<> Edge::drain() { return parts_->viewing_api.wait_for_viewers_to_move(); }
+
+Task<> Edge::hand_over_member_state() {
+  co_await parts_->progress.save_all();
+  co_await parts_->host.members.drain(member_hand_over_timeout);
+}
 
 Task<> Edge::finish_plain_responses(Duration timeout) { return parts_->plain_links.finish_responses(timeout); }
 

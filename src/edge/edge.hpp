@@ -16,6 +16,8 @@
 
 namespace playhead {
 
+class MemberStore;
+
 /// What an Edge distributes among its parts. No part sees the whole.
 struct EdgeDependencies {
   EventLoop& loop;
@@ -23,6 +25,7 @@ struct EdgeDependencies {
   Membership& membership;
   Catalogue& catalogue;
   Revocations& revocations;
+  MemberStore& members;
   SegmentService& segments;
   Library& library;
   FilmIndexes& indexes;
@@ -72,6 +75,8 @@ class Edge {
   /// Plain links cannot move, so their players finish the video that they are reading, and then wait for this host's
   /// next process.
   Task<> finish_plain_responses(Duration timeout);
+  /// Writes the viewers' last positions, and hands this host's share of the members' state to the others.
+  Task<> hand_over_member_state();
 
  private:
   struct Parts;

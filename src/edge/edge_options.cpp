@@ -23,6 +23,10 @@ void declare_settings(EdgeOptions& options, Settings& settings) {
        {"edge.max_torrent_bytes", &options.max_torrent_bytes, "The size limit of a .torrent file.", 1},
        {"edge.max_viewings_per_token", &options.max_viewings_per_token,
         "How many open viewings of one member (a token's sub claim, or else the token) a host accepts.", 1},
+       {"edge.max_streams_per_member", &options.max_streams_per_member,
+        "How many viewings and links of one member may play at once in the whole fleet; a further one ends the oldest. "
+        "0 is no limit. Set it alike on every host.",
+        0},
        {"edge.max_statements_per_second", &options.max_statements_per_second,
         "How many statements of one viewing a host accepts per second.", 1},
        {"edge.max_held_requests", &options.max_held_requests,

@@ -15,6 +15,8 @@ struct EdgeOptions {
   std::int64_t prefetch_segment_count = 0;
   std::int64_t max_torrent_bytes = 10'000'000;
   std::int64_t max_viewings_per_token = 10'000;
+  /// 0 is no limit, because only a club's own rules can say what a household may do.
+  std::int64_t max_streams_per_member = 0;
   std::int64_t max_statements_per_second = 100;
   std::int64_t max_held_requests = 256;
   std::vector<std::string> cors_origins{"*"};

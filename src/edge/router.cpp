@@ -1,6 +1,7 @@
 #include "edge/router.hpp"
 
 #include <set>
+#include <span>
 
 namespace playhead {
 namespace {
@@ -9,6 +10,14 @@ bool is_parameter(const std::string& pattern_segment) { return pattern_segment.s
 
 bool matches_segment(const std::string& pattern_segment, const std::string& segment) {
   return is_parameter(pattern_segment) || pattern_segment == segment;
+}
+
+bool matches_path(std::span<const std::string> pattern, std::span<const std::string> path) {
+  if (!pattern.empty() && pattern.back() == "**") {
+    pattern = pattern.first(pattern.size() - 1);
+    path = path.first(std::min(path.size(), pattern.size()));
+  }
+  return std::ranges::equal(pattern, path, matches_segment);
 }
 
 void bind_path_parameters(ApiRequest& request, const std::vector<std::string>& pattern) {
@@ -50,7 +59,7 @@ Task<HttpResponse> Router::dispatch_request(HttpRequest http, std::stop_token di
   ApiRequest request{std::move(http), std::move(target), std::move(disconnected)};
   std::set<std::string> allowed_methods;
   for (const auto& [route, pattern] : routes_) {
-    if (!std::ranges::equal(pattern, request.target.path_segments, matches_segment)) {
+    if (!matches_path(pattern, request.target.path_segments)) {
       continue;
     }
     if (route.method == request.http.method) {

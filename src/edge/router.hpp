@@ -6,7 +6,7 @@ namespace playhead {
 
 struct Route {
   std::string method;
-  /// A segment of the form "{name}" matches any segment.
+  /// A segment of the form "{name}" matches any segment, and a final "**" any number of them.
   std::string path;
   /// The least role that may use the route.
   Role role;

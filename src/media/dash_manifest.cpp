@@ -45,7 +45,8 @@ std::string format_adaptation_set(const Timeline& timeline, const Rendition& ren
 
 }  // namespace
 
-std::string format_dash_manifest(const FilmInfo& info, const RenditionId& video, const PlainListing& plain) {
+std::string format_dash_manifest(const FilmInfo& info, const RenditionId& video, const PlainListing& plain,
+                                 std::string_view base_url) {
   std::vector<const Rendition*> tracks;
   for (const Rendition& track : info.renditions) {
     const Rendition* alternate = video == source_rendition ? info.find_alternate_audio(track.id) : nullptr;
@@ -69,11 +70,12 @@ std::string format_dash_manifest(const FilmInfo& info, const RenditionId& video,
   return fmt::format(R"(<?xml version="1.0" encoding="UTF-8"?>
 <MPD xmlns="urn:mpeg:dash:schema:mpd:2011" profiles="urn:mpeg:dash:profile:isoff-live:2011" type="static"
      mediaPresentationDuration="PT{:.3f}S" minBufferTime="PT2S">
-<Period>
+{}<Period>
 {}</Period>
 </MPD>
 )",
-                     info.timeline.get_duration_s() - info.timeline.get_segment_start_s(first), adaptation_sets);
+                     info.timeline.get_duration_s() - info.timeline.get_segment_start_s(first),
+                     base_url.empty() ? "" : fmt::format("<BaseURL>{}</BaseURL>\n", base_url), adaptation_sets);
 }
 
 }  // namespace playhead

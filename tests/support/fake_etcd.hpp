@@ -33,6 +33,7 @@ class FakeEtcd {
   /// The requests of a client that is cut off time out, and its watches are dropped.
   void set_cut_off(const EventLoop& client_loop, bool is_cut_off);
   void compact_history() { compacted_revision_ = revision_; }
+  std::int64_t get_revision() const { return revision_; }
 
   std::size_t count_keys(const std::string& prefix) const;
   std::size_t get_watch_count() const { return watch_count_; }

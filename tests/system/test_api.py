@@ -1,5 +1,6 @@
 """The HTTP API of one host: conformance to docs/openapi.yaml, tokens and bad input."""
 
+import re
 import time
 from pathlib import Path
 
@@ -49,10 +50,10 @@ def get_required_role(method, path):
     return SPECIFICATION["paths"][path][method].get("security", [{"bearer": [None]}])[0]["bearer"][0]
 
 
-def build_example(method, path, film_id, viewing_id):
+def build_example(method, path, film_id, viewing_id, **path_values):
     """Return the path and the request options of the operation's example."""
     item = SPECIFICATION["paths"][path]
-    values = {"path": {"film_id": film_id, "viewing_id": viewing_id}, "query": {}}
+    values = {"path": {"film_id": film_id, "viewing_id": viewing_id, **path_values}, "query": {}}
     for parameter in map(dereference, item.get("parameters", []) + item[method].get("parameters", [])):
         if "example" in parameter:
             values[parameter["in"]][parameter["name"]] = parameter["example"]
@@ -68,6 +69,19 @@ def validate_response(method, path, response):
         jsonschema.validate(response.json(), content["schema"], resolver=RESOLVER)
 
 
+def prepare_member_example(host, path, options):
+    """Return the path parameters that an operation on a member's data needs, and add its credentials to options."""
+    options["headers"] = {"Authorization": f"Bearer {host.make_token('viewer', '--member', 'ada')}"}
+    if path.startswith("/v1/pairings/"):
+        options["json"] = host.call_api("POST", "/v1/pairings")
+    if path == "/v1/pairings/poll":
+        host.call_api("POST", "/v1/pairings/approve", **options)
+    if "{series_id}" in path:
+        host.call_api("POST", "/v1/films", json={"magnet": f"magnet:?xt=urn:btih:{'cd' * 20}&dn=Show.S01E01"})
+        return host.call_api("GET", "/v1/titles?kind=series")["items"][0]
+    return host.call_api("POST", "/v1/me/devices", **options) if "{device_id}" in path else {}
+
+
 def send_with_token(host, method, path, token, **options):
     return host.send_request(method, path, None, headers={"Authorization": f"Bearer {token}"}, **options)
 
@@ -77,7 +91,11 @@ def test_operation_conforms_to_the_specification(host, swarm, film_id, viewing, 
     viewing_id = viewing.viewing_id
     if "/original" in path:
         viewing_id = host.call_api("POST", "/v1/viewings", json={"film_id": film_id, "original": True})["viewing_id"]
-    target, options = build_example(method, path, film_id, viewing_id)
+    member_options, path_values = {}, {}
+    if re.match(r"/v1/(me|pairings|series)\b", path):
+        path_values = prepare_member_example(host, path, member_options)
+    target, options = build_example(method, path, film_id, viewing_id, **path_values)
+    options |= member_options
     if method == "post":
         options |= {
             "/v1/films": {"data": swarm.torrent_path.read_bytes()},

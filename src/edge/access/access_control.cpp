@@ -16,18 +16,6 @@ constexpr std::size_t max_address_size = 45;
 constexpr std::size_t max_postdated_token_count = 10'000;
 constexpr std::size_t token_digest_size = 12;
 
-/// A reverse proxy on this machine names the client in the last element of X-Forwarded-For.
-std::string find_client_address(const HttpRequest& request) {
-  const std::string& peer = request.remote_address;
-  const std::string_view forwarded = get_header(request.headers, "x-forwarded-for");
-  const bool is_local =
-      peer == request.local_address || peer.starts_with("127.") || peer.starts_with("::ffff:127.") || peer == "::1";
-  if (forwarded.empty() || !is_local) {
-    return peer;
-  }
-  return boost::trim_copy(std::string(forwarded.substr(forwarded.rfind(',') + 1))).substr(0, max_address_size);
-}
-
 double get_steady_time_s() { return to_seconds(std::chrono::steady_clock::now().time_since_epoch()); }
 
 void attribute_request(const HttpRequest& request, const AccountId& account) {
@@ -51,13 +39,25 @@ Error make_closure_error(const std::string& message, std::string_view reason) {
 
 }  // namespace
 
+std::string find_client_address(const HttpRequest& request) {
+  const std::string& peer = request.remote_address;
+  const std::string_view forwarded = get_header(request.headers, "x-forwarded-for");
+  const bool is_local =
+      peer == request.local_address || peer.starts_with("127.") || peer.starts_with("::ffff:127.") || peer == "::1";
+  if (forwarded.empty() || !is_local) {
+    return peer;
+  }
+  return boost::trim_copy(std::string(forwarded.substr(forwarded.rfind(',') + 1))).substr(0, max_address_size);
+}
+
 AccessControl::AccessControl(EventLoop& loop, const Secrets& secrets, Revocations& revocations, FleetClock& clock,
-                             ViewingTable& viewings)
+                             ViewingTable& viewings, StreamLimiter& limiter)
     : loop_(loop),
       secrets_(secrets),
       revocations_(revocations),
       clock_(clock),
       viewings_(viewings),
+      limiter_(limiter),
       initial_clock_offset_s_(get_unix_time_s() - get_steady_time_s()) {
   loop.supervise("edge.check_access", [this] { return check_periodically(); });
 }
@@ -79,7 +79,8 @@ Task<HttpResponse> AccessControl::authorize_and_handle(Role role, const Handler&
   if (claims.role == Role::viewer || claims.subject) {
     co_await revocations_.wait_until_current();
   }
-  if (claims.role == Role::admin) {
+  // A device's removal of itself must not be answered with the refusal that it causes.
+  if (claims.role == Role::admin || request.http.method == "DELETE") {
     require_access();
     if (request.http.method != "GET" && request.disconnected.stop_requested()) {
       // Its client may have repeated it at another host, and sent later commands that it would undo.
@@ -88,6 +89,13 @@ Task<HttpResponse> AccessControl::authorize_and_handle(Role role, const Handler&
     co_return co_await handler(request);
   }
   co_return co_await handle_while_permitted(require_access, handler, request);
+}
+
+std::optional<std::string> AccessControl::find_refusal_reason(const TokenClaims& claims) const {
+  if (is_member_revoked(identify_member(claims, ""), claims.issued_at_s)) {
+    return "member_revoked";
+  }
+  return is_device_removed(claims.device) ? std::optional("device_removed") : std::nullopt;
 }
 
 std::int64_t AccessControl::count_addresses(const ViewerKey& viewer) const {
@@ -113,12 +121,15 @@ AccessControl::AccessCheck AccessControl::make_token_check(TokenClaims& claims, 
   if (const auto postdated = postdated_tokens_.find(key); postdated != postdated_tokens_.end()) {
     claims.issued_at_s = std::min(claims.issued_at_s, postdated->second.compute_issue_time_s(get_clock_offset_s()));
   }
-  return [this, account, key, issued_at_s = claims.issued_at_s] {
+  return [this, account, key, issued_at_s = claims.issued_at_s, device = claims.device] {
     if (is_member_revoked(account, issued_at_s) || revocations_.find_revocation(key) != nullptr) {
       throw Error(ErrorCode::unauthorized,
                   "the member's access has been revoked; only a token whose iat claim is later, and not in the "
                   "future, is accepted",
                   {{"reason", "member_revoked"}});
+    }
+    if (is_device_removed(device)) {
+      throw Error(ErrorCode::unauthorized, "the member has removed this device", {{"reason", "device_removed"}});
     }
   };
 }
@@ -221,9 +232,16 @@ bool AccessControl::is_member_revoked(const AccountId& account, double token_iss
   return revocation != nullptr && token_issued_at_s <= revocation->revoked_at_s;
 }
 
+bool AccessControl::is_device_removed(const std::string& device) const {
+  return !device.empty() && revocations_.find_revocation(make_device_revocation_key(device)) != nullptr;
+}
+
 void AccessControl::require_unrevoked(const ViewingId& id) {
   if (is_member_revoked(id.claims.member, id.claims.token_issued_at_s)) {
     throw make_closure_error("the member's access has been revoked", "member_revoked");
+  }
+  if (is_device_removed(id.claims.device)) {
+    throw make_closure_error("the member has removed the device", "device_removed");
   }
   if (revocations_.find_revocation(verify_signature(id)) != nullptr) {
     throw make_closure_error("the viewing or link has been revoked", "link_revoked");
@@ -235,6 +253,7 @@ void AccessControl::require_viewing_access(const ViewingId& id) {
   if (get_unix_time_s() > static_cast<double>(id.claims.expires_at_s)) {
     throw make_closure_error("the viewing or link has reached the end of its lifetime; open a new one", "expired");
   }
+  limiter_.require_within_limit(id);
 }
 
 const std::string& AccessControl::verify_signature(const ViewingId& id) {

@@ -2,10 +2,19 @@
 
 #include "catalogue/revocations.hpp"
 #include "edge/access/fleet_clock.hpp"
+#include "edge/access/stream_limiter.hpp"
 #include "edge/api_request.hpp"
 #include "edge/viewing/viewing_table.hpp"
 
 namespace playhead {
+
+/// A reverse proxy on this machine names the client in the last element of X-Forwarded-For.
+std::string find_client_address(const HttpRequest& request);
+
+/// A removed device has a viewing's key with the latest possible expiry, which hosts of every release keep.
+inline std::string make_device_revocation_key(std::string_view device) {
+  return Revocation::make_viewing_key(999'999'999'999, device);
+}
 
 /// Checks the credential of each request when it arrives, while it is held, and while its reply is sent. It also
 /// closes the viewings whose access has ended, and counts the client addresses of the others.
@@ -14,7 +23,7 @@ class AccessControl {
   using Handler = std::function<Task<HttpResponse>(const ApiRequest&)>;
 
   AccessControl(EventLoop& loop, const Secrets& secrets, Revocations& revocations, FleetClock& clock,
-                ViewingTable& viewings);
+                ViewingTable& viewings, StreamLimiter& limiter);
 
   /// Sets the request's `claims` if `role` needs a token, or its `viewing` if the path has a viewing id, and calls
   /// `handler`. Throws ErrorCode::unauthorized, forbidden, not_found or viewing_closed.
@@ -22,6 +31,9 @@ class AccessControl {
 
   /// Throws ErrorCode::no_quorum if this host refuses every viewer, because it may lack revocations.
   Task<> wait_until_ready() { return revocations_.wait_until_current(); }
+
+  /// Returns "member_revoked" or "device_removed" if the access of a device's `claims` has ended.
+  std::optional<std::string> find_refusal_reason(const TokenClaims& claims) const;
 
   /// Returns the number of client addresses that have used the viewing on this host in the last minutes.
   std::int64_t count_addresses(const ViewerKey& viewer) const;
@@ -62,6 +74,7 @@ class AccessControl {
   Task<HttpResponse> handle_viewing_request(const Handler& handler, ApiRequest& request);
   Task<HttpResponse> handle_while_permitted(AccessCheck require_access, const Handler& handler, ApiRequest& request);
   bool is_member_revoked(const AccountId& account, double token_issued_at_s) const;
+  bool is_device_removed(const std::string& device) const;
   void require_unrevoked(const ViewingId& id);
   void require_viewing_access(const ViewingId& id);
   /// Returns the Revocation::key of `id`. Throws ErrorCode::viewing_closed unless a current secret has signed `id`.
@@ -74,6 +87,7 @@ class AccessControl {
   Revocations& revocations_;
   FleetClock& clock_;
   ViewingTable& viewings_;
+  StreamLimiter& limiter_;
   /// The Unix time minus the steady clock at the start, which reveals a later step of the system clock.
   double initial_clock_offset_s_;
   std::vector<ActiveRequest> active_requests_;

@@ -13,6 +13,7 @@ constexpr const char* expiry_claim = "exp";
 constexpr const char* film_claim = "film";
 constexpr const char* subject_claim = "sub";
 constexpr const char* issue_time_claim = "iat";
+constexpr const char* device_claim = "playhead_device";
 constexpr double max_expiry_s = 999'999'999'999;
 constexpr std::size_t member_digest_size = 9;
 
@@ -48,6 +49,7 @@ TokenClaims decode_claims(std::string_view token, const std::string& key, Role r
     } else if (issued_at_s.is_number()) {
       claims.postdated_at_s = issued_at_s;
     }
+    claims.device = decoded.payload().create_json_obj().value(device_claim, "");
     claims.expires_at_s = std::lround(std::min(decoded.payload().get_claim_value<double>(expiry_claim), max_expiry_s));
     return claims;
   } catch (const std::exception& exception) {
@@ -72,7 +74,10 @@ std::string issue_token(const Secrets& secrets, const TokenClaims& claims, Durat
   const std::string key = get_token_key(secrets, claims.role);
   jwt::jwt_object token{jwt::params::algorithm(signing_algorithm), jwt::params::secret(key)};
   token.add_claim(expiry_claim, std::chrono::system_clock::now() + lifetime);
-  token.add_claim(issue_time_claim, get_unix_time_s());
+  token.add_claim(issue_time_claim, claims.device.empty() ? get_unix_time_s() : claims.issued_at_s);
+  if (!claims.device.empty()) {
+    token.add_claim(device_claim, claims.device);
+  }
   token.add_claim("jti", encode_hex(generate_random_bytes(8)));
   if (claims.film) {
     token.add_claim(film_claim, claims.film->value);

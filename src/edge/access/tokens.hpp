@@ -21,12 +21,15 @@ struct TokenClaims {
   std::optional<FilmId> film;
   /// The `sub` claim, which names the member. A value that is no string is its JSON text.
   std::optional<std::string> subject;
-  /// The `iat` claim as a Unix time, or 0 if it is absent or in the future. issue_token() ignores it.
+  /// The `iat` claim as a Unix time, or 0 if it is absent or in the future. issue_token() uses it only with
+  /// `device`.
   double issued_at_s = 0;
   /// The `iat` claim if it is too far in the future to be believed, and otherwise 0.
   double postdated_at_s = 0;
   /// The `exp` claim, limited to twelve digits.
   std::int64_t expires_at_s = 0;
+  /// The id of the member's device whose credential this is, or empty.
+  std::string device;
 };
 
 inline constexpr Duration default_token_lifetime = 24h;

@@ -14,11 +14,13 @@ constexpr Duration viewer_silence_timeout = 15s;
 }  // namespace
 
 RetirementApi::RetirementApi(Rpc& rpc, Membership& membership, SegmentService& segments, Library& library,
-                             std::function<Task<>()> begin_drain, std::function<Json()> describe_roles)
+                             MemberStore& members, std::function<Task<>()> begin_drain,
+                             std::function<Json()> describe_roles)
     : rpc_(rpc),
       membership_(membership),
       segments_(segments),
       library_(library),
+      members_(members),
       begin_drain_(std::move(begin_drain)),
       describe_roles_(std::move(describe_roles)),
       recent_viewers_(rpc.get_loop(), viewer_silence_timeout) {
@@ -65,6 +67,7 @@ Task<Json> RetirementApi::retire_local_host() {
   Json progress = {{"owned_film_count", roles.at("films").size()}, {"run_count", roles.at("load").at("run_count")}};
   progress["uncopied_film_count"] = co_await library_.count_films_awaiting_copies();
   progress["uncopied_segment_count"] = co_await segments_.count_segments_awaiting_copies();
+  progress["uncopied_member_shard_count"] = co_await members_.count_shards_awaiting_copies();
   progress["viewer_count"] = count_dependent_viewers();
   progress["is_complete"] = std::ranges::all_of(progress, [](const Json& count) { return count == 0; });
   co_return progress;

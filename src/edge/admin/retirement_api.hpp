@@ -5,6 +5,7 @@
 #include "core/future.hpp"
 #include "edge/router.hpp"
 #include "library/library.hpp"
+#include "members/member_store.hpp"
 #include "net/rpc/rpc.hpp"
 #include "replication/segment_service.hpp"
 
@@ -15,7 +16,7 @@ namespace playhead {
 class RetirementApi {
  public:
   /// `begin_drain` announces that this host is draining. For `describe_roles`, see StatusApi.
-  RetirementApi(Rpc& rpc, Membership& membership, SegmentService& segments, Library& library,
+  RetirementApi(Rpc& rpc, Membership& membership, SegmentService& segments, Library& library, MemberStore& members,
                 std::function<Task<>()> begin_drain, std::function<Json()> describe_roles);
 
   /// Starts the retirement of the path's host unless that has begun, and returns its progress.
@@ -31,6 +32,7 @@ class RetirementApi {
   Membership& membership_;
   SegmentService& segments_;
   Library& library_;
+  MemberStore& members_;
   std::function<Task<>()> begin_drain_;
   std::function<Json()> describe_roles_;
   std::optional<Future<>> drain_begun_;

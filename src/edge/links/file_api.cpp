@@ -57,6 +57,9 @@ Task<HttpResponse> FileApi::make_file_response(const ApiRequest& request, Player
          std::bind_front(&Catalogue::require_source_tag, &catalogue_, record->id, record->get_source_tag()), is_resumed,
          request.http.admit_bytes},
         deadline, player.follows_redirect_after_seek);
+    if (!file->file_index) {
+      response.stream = observer_.observe_stream(request, film->partition, range->begin, *std::move(response.stream));
+    }
     if (!player.resumes_file) {
       // A stopping host does not wait for this token, because the response lasts as long as the film.
       response.unresumable_token = std::make_shared<int>();
@@ -74,6 +77,11 @@ Task<HttpResponse> FileApi::get_link_file(const ApiRequest& request) {
                             make_file_url(id, files->files.front());
   const double start_s = static_cast<double>(request.find_query_integer("start_ms").value_or(0)) / 1000;
   co_return make_link_file_response(film->title, format_link_file(film->title, entry, start_s));
+}
+
+Task<std::string> FileApi::find_file_url(ViewingId id, std::shared_ptr<const FilmRecord> film, std::stop_token stop) {
+  const std::shared_ptr<const FilmFiles> files = co_await load_files(std::move(film), std::move(stop));
+  co_return make_file_url(id, files->files.front());
 }
 
 Task<std::shared_ptr<const FileApi::FilmFiles>> FileApi::load_files(std::shared_ptr<const FilmRecord> film,

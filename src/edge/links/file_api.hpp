@@ -2,6 +2,7 @@
 
 #include "edge/links/file_link_adapter.hpp"
 #include "edge/links/stock_players.hpp"
+#include "edge/progress/file_read_observer.hpp"
 #include "edge/viewing/viewing_api.hpp"
 
 namespace playhead {
@@ -11,13 +12,14 @@ namespace playhead {
 class FileApi {
  public:
   FileApi(EventLoop& loop, Catalogue& catalogue, FilmIndexes& indexes, Duration hold_timeout, ViewingApi& viewing_api,
-          FileLinkAdapter& file_links)
+          FileLinkAdapter& file_links, FileReadObserver& observer)
       : loop_(loop),
         catalogue_(catalogue),
         indexes_(indexes),
         hold_timeout_(hold_timeout),
         viewing_api_(viewing_api),
-        file_links_(file_links) {}
+        file_links_(file_links),
+        observer_(observer) {}
 
   /// Calls ViewingApi::open_viewing(), and adds the URLs of the files if the request has "original".
   Task<HttpResponse> open_viewing(const ApiRequest& request);
@@ -25,6 +27,8 @@ class FileApi {
   /// Continues a response of get_file() that the previous process has stored; see HttpHandlers::resume_response.
   Task<HttpResponse> resume_file(const ApiRequest& request);
   Task<HttpResponse> get_link_file(const ApiRequest& request);
+  /// Returns the URL of the film's own file in the link `id`.
+  Task<std::string> find_file_url(ViewingId id, std::shared_ptr<const FilmRecord> film, std::stop_token stop);
 
  private:
   struct LinkedFile {
@@ -67,6 +71,7 @@ class FileApi {
   Duration hold_timeout_;
   ViewingApi& viewing_api_;
   FileLinkAdapter& file_links_;
+  FileReadObserver& observer_;
   /// Parsing a torrent would delay each seek.
   LruCache<std::pair<FilmId, ProfileId>, std::shared_ptr<const FilmFiles>> films_{64};
 };

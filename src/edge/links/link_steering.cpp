@@ -26,13 +26,14 @@ void count_playback(const PlaybackReport& report) {
 bool is_probe_refusal(const Error& error) { return error.get_details().contains(playing_rendition_detail); }
 
 LinkSteering::LinkSteering(EventLoop& loop, Catalogue& catalogue, FilmIndexes& indexes, ViewingTable& viewings,
-                           SegmentDelivery& delivery, LinkHomes& homes)
+                           SegmentDelivery& delivery, LinkHomes& homes, ProgressRecorder& progress)
     : loop_(loop),
       catalogue_(catalogue),
       indexes_(indexes),
       viewings_(viewings),
       delivery_(delivery),
       homes_(homes),
+      progress_(progress),
       report_request_(homes, "link.report_request", std::bind_front(&LinkSteering::steer_reported_request, this)) {}
 
 Task<LinkSteering::Outcome> LinkSteering::steer_request(SegmentRequest request, LinkRequestFacts facts) {
@@ -85,6 +86,9 @@ Task<LinkSteering::Outcome> LinkSteering::steer_locally(SegmentRequest request, 
                 {{playing_rendition_detail, link->policy.get_video()}});
   }
   count_playback(link->policy.take_report());
+  if (!facts.is_preview) {
+    progress_.record_link_request(request.id, info, rendition, request.key.index);
+  }
   if (decision.statement) {
     infer_statement(viewings_, loop_, request.id, *decision.statement);
   }

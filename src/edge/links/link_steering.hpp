@@ -3,6 +3,7 @@
 #include "core/future.hpp"
 #include "core/lru_cache.hpp"
 #include "edge/links/link_policy.hpp"
+#include "edge/progress/progress_recorder.hpp"
 #include "edge/viewing/segment_delivery.hpp"
 
 namespace playhead {
@@ -27,7 +28,7 @@ class LinkSteering {
   using Outcome = WithPayload<bool>;
 
   LinkSteering(EventLoop& loop, Catalogue& catalogue, FilmIndexes& indexes, ViewingTable& viewings,
-               SegmentDelivery& delivery, LinkHomes& homes);
+               SegmentDelivery& delivery, LinkHomes& homes, ProgressRecorder& progress);
 
   /// Returns at once for a saved segment, and otherwise when the segment has been made. `request.film` must have its
   /// complete timeline.
@@ -62,6 +63,7 @@ class LinkSteering {
   ViewingTable& viewings_;
   SegmentDelivery& delivery_;
   LinkHomes& homes_;
+  ProgressRecorder& progress_;
   HomeMethod<ReportedRequest, Outcome> report_request_;
   LruCache<ViewerKey, std::shared_ptr<Link>> links_{20'000};
 };

@@ -123,8 +123,11 @@ Task<HttpResponse> MediaApi::get_master_playlist(const ApiRequest& request) {
   if (player.needs_dash) {
     const FilmInfo info = apply_track_choice(request, (co_await load_timeline(request, film))->info);
     const RenditionId& video = offer.videos.front();
-    co_return make_playlist_response(request, "application/dash+xml",
-                                     format_dash_manifest(info, video, make_plain_listing(request, info, video)));
+    // libavformat resolves the URLs of a manifest against the URL from before a redirect.
+    const std::string base_url = request.get_query("redirected") == "true" ? viewing_api_.make_link_url(id, "", 0) : "";
+    co_return make_playlist_response(
+        request, "application/dash+xml",
+        format_dash_manifest(info, video, make_plain_listing(request, info, video), base_url));
   }
   if (begins_later) {
     offer.start_ms = co_await find_playable_start_ms(request, film, listing);

@@ -205,7 +205,8 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
                                  .plain_rendition = is_plain ? std::optional(link_rendition) : std::nullopt,
                                  .expires_at_s = std::lround(get_unix_time_s() + lifetime_s),
                                  .member_name = member_name.size() <= max_member_name_size ? member_name : "",
-                                 .token_issued_at_s = request.claims.issued_at_s});
+                                 .token_issued_at_s = request.claims.issued_at_s,
+                                 .device = request.claims.device});
   co_await generations_.open(id, statement, assignment.restate_token, has_played);
   log_info(
       "viewing_opened",

@@ -20,7 +20,8 @@ constexpr const char* profile_change_reason = "profile_changed";
 /// New claims go at the end: hosts of an earlier release ignore them, and their ids get the default values.
 auto tie_claims(ViewingClaims& claims) {
   return std::tie(claims.nonce, claims.film, claims.profile, claims.hosts, claims.member, claims.plain_rendition,
-                  claims.expires_at_s, claims.member_name, claims.token_issued_at_s, claims.inherited_key);
+                  claims.expires_at_s, claims.member_name, claims.token_issued_at_s, claims.inherited_key,
+                  claims.device);
 }
 
 ViewingId make_viewing_id(const std::string& text, ViewingClaims claims) {

@@ -28,6 +28,8 @@ struct ViewingClaims {
   double token_issued_at_s = 0;
   /// For the successor of a link whose film has moved to another profile, that link's key; otherwise empty.
   ViewerKey inherited_key;
+  /// See TokenClaims::device.
+  std::string device;
 
   bool is_link() const { return plain_rendition.has_value(); }
 };

@@ -31,14 +31,17 @@ void TestViewing::record_restate_token(const HttpResponse& response) {
   }
 }
 
-EdgeFleet::Host::Host(EdgeFleet& fleet, TestFleet::Host& base)
+EdgeFleet::Host::Host(EdgeFleet& fleet, int number, TestFleet::Host& base)
     : loop(base.loop),
       owner(loop, fleet.owner),
+      members(*base.rpc, base.cluster.get_host_directory(),
+              StateFiles(base.storage.get_disk(), fleet.cluster.get_data_directory(number))),
       edge({loop,
             *base.rpc,
             base.membership,
             base.catalogue,
             base.cluster.get_revocations(),
+            members,
             base.segments,
             library,
             owner,
@@ -56,7 +59,7 @@ void EdgeFleet::start_hosts(int count) {
   viewer_token = issue_token(secrets, {Role::viewer}, 1h);
   cluster.start_hosts(count);
   for (auto& [number, host] : cluster.hosts) {
-    hosts_.try_emplace(number, *this, host);
+    hosts_.try_emplace(number, *this, number, host);
   }
   const FilmRecord film{FilmId("film"),
                         "film",
@@ -72,7 +75,7 @@ void EdgeFleet::start_hosts(int count) {
 
 void EdgeFleet::restart_host(int number) {
   kill_host(number);
-  hosts_.try_emplace(number, *this, cluster.start_host(number));
+  hosts_.try_emplace(number, *this, number, cluster.start_host(number));
 }
 
 void EdgeFleet::kill_host(int number) {

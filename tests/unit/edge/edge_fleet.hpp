@@ -2,6 +2,7 @@
 
 #include "edge/edge.hpp"
 #include "fake_owner.hpp"
+#include "members/member_store.hpp"
 #include "unit/cluster/test_fleet.hpp"
 
 namespace playhead {
@@ -64,12 +65,13 @@ class EdgeFleet {
 
  private:
   struct Host {
-    Host(EdgeFleet& fleet, TestFleet::Host& base);
+    Host(EdgeFleet& fleet, int number, TestFleet::Host& base);
     ~Host() { loop.shut_down(); }
 
     EventLoop& loop;
     FakeOwner owner;
     EmptyLibrary library;
+    MemberStore members;
     Edge edge;
   };
 

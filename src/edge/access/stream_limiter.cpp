@@ -1,0 +1,115 @@
+#include "edge/access/stream_limiter.hpp"
+
+#include <ranges>
+
+#include "core/future.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration report_interval = 2s;
+/// Longer than the interval of heartbeats and of a stock player's requests. A stream that resumes later is new.
+constexpr Duration stream_timeout = 15s;
+/// A player may close its old viewing this long after its new one has begun to play.
+constexpr Duration overlap_tolerance = 2s;
+/// Players have given up by then, and a device's link is the same when its user plays the film again.
+constexpr Duration refusal_duration = 20s;
+
+}  // namespace
+
+StreamLimiter::StreamLimiter(Rpc& rpc, Membership& membership, std::int64_t max_stream_count)
+    : rpc_(rpc), loop_(rpc.get_loop()), membership_(membership), max_stream_count_(max_stream_count) {
+  rpc.register_method(report_method, [this](const Report& report, const RpcContext&) { return apply_report(report); });
+  if (max_stream_count > 0) {
+    loop_.supervise("edge.report_streams", [this] { return report_periodically(); });
+  }
+}
+
+void StreamLimiter::record_playback(const ViewingId& id, TimePoint time) {
+  if (max_stream_count_ > 0) {
+    unreported_[id.claims.member][id.key.value] = time;
+  }
+}
+
+void StreamLimiter::require_within_limit(const ViewingId& id) {
+  if (refused_.contains(id.key.value)) {
+    throw Error(ErrorCode::viewing_closed,
+                fmt::format("the member has {} newer streams (edge.max_streams_per_member)", max_stream_count_),
+                {{"reason", "stream_limit"}});
+  }
+  if (max_stream_count_ > 0) {
+    unreported_[id.claims.member].try_emplace(id.key.value);
+  }
+}
+
+std::vector<std::string> StreamLimiter::apply_report(const Report& report) {
+  if (max_stream_count_ == 0) {
+    return {};
+  }
+  const TimePoint now = loop_.now();
+  std::map<std::string, Stream>& streams = streams_[report.first];
+  for (const auto& [key, age] : report.second) {
+    if (age && *age < stream_timeout) {
+      Stream& stream = streams.try_emplace(key, now - *age, now - *age).first->second;
+      stream.played_at = std::max(stream.played_at, now - *age);
+    }
+  }
+  std::vector<Stream*> active;
+  for (Stream& stream : std::views::values(streams)) {
+    if (!stream.displaced_at) {
+      active.push_back(&stream);
+    }
+  }
+  // Of the streams that have played since one began, the newest stay.
+  std::ranges::sort(active, std::greater(), &Stream::started_at);
+  for (auto newest = active.begin(); newest != active.end() && newest - active.begin() < max_stream_count_; ++newest) {
+    std::int64_t count = 1;
+    for (Stream* older : std::ranges::subrange(newest + 1, active.end())) {
+      const TimePoint overlap_end = std::min(older->played_at, (*newest)->played_at);
+      if (overlap_end > (*newest)->started_at + overlap_tolerance && ++count > max_stream_count_) {
+        older->displaced_at = older->displaced_at.value_or(now);
+      }
+    }
+  }
+  std::vector<std::string> displaced;
+  for (const auto& [key, stream] : streams) {
+    if (stream.displaced_at) {
+      displaced.push_back(key);
+    }
+  }
+  return displaced;
+}
+
+Task<> StreamLimiter::send_report(Report report) {
+  const HostId host = membership_.rank_hosts(report.first.value, 1).front();
+  try {
+    for (const std::string& key : co_await rpc_.call(host, report_method, report)) {
+      refused_.try_emplace(key, loop_.now() + refusal_duration);
+    }
+  } catch (const Error& error) {
+    membership_.report_call_error(host, error);
+  }
+}
+
+Task<> StreamLimiter::report_periodically() {
+  while (true) {
+    co_await loop_.sleep_for(report_interval);
+    const TimePoint now = loop_.now();
+    for (const auto& [member, viewings] : std::exchange(unreported_, {})) {
+      Report report{member, {}};
+      for (const auto& [key, played_at] : viewings) {
+        report.second[key] = played_at ? std::optional(now - *played_at) : std::nullopt;
+      }
+      loop_.spawn(send_report(std::move(report)));
+    }
+    std::erase_if(refused_, [now](const auto& entry) { return entry.second <= now; });
+    for (auto& streams : std::views::values(streams_)) {
+      std::erase_if(streams, [now](const auto& entry) {
+        return entry.second.displaced_at.value_or(entry.second.played_at) + stream_timeout <= now;
+      });
+    }
+    std::erase_if(streams_, [](const auto& entry) { return entry.second.empty(); });
+  }
+}
+
+}  // namespace playhead

@@ -1,0 +1,64 @@
+#include "edge/browse/title_browser.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration first_refresh_delay = 2s;
+constexpr Duration refresh_interval = 30s;
+/// Long enough for a host that hangs to be suspected. A film that starts without its position would overwrite that.
+constexpr Duration progress_timeout = 2s;
+
+}  // namespace
+
+TitleBrowser::TitleBrowser(EventLoop& loop, Catalogue& catalogue, ProgressRecorder& recorder)
+    : loop_(loop),
+      catalogue_(catalogue),
+      recorder_(recorder),
+      catalogue_changes_(catalogue.subscribe([this](const FilmId& /*film*/) { ++catalogue_version_; })) {
+  loop.supervise("edge.index_titles", [this] { return refresh_periodically(); });
+}
+
+Task<std::shared_ptr<const TitleIndex>> TitleBrowser::load_index() {
+  const std::int64_t required_version = catalogue_version_;
+  const Subscription lock = co_await build_lock_.acquire();
+  if (indexed_version_ < required_version) {
+    const std::int64_t version = catalogue_version_;
+    const auto all = std::views::values(catalogue_.get_films());
+    std::vector<std::shared_ptr<const FilmRecord>> records(all.begin(), all.end());
+    std::shared_ptr<const TitleIndex> index = co_await run_blocking(
+        loop_, [&] { return std::make_shared<const TitleIndex>(std::exchange(records, {}), index_.get()); });
+    // Freeing the previous index takes milliseconds.
+    loop_.post_blocking([previous = std::exchange(index_, std::move(index))] {});
+    indexed_version_ = version;
+  }
+  co_return index_;
+}
+
+Task<MemberProgress> TitleBrowser::read_progress(const TokenClaims& claims) {
+  if (!claims.subject) {
+    co_return MemberProgress();
+  }
+  co_return co_await recorder_.read_progress(identify_member(claims, ""));
+}
+
+Task<std::optional<MemberProgress>> TitleBrowser::try_read_progress(const TokenClaims& claims) {
+  if (!claims.subject) {
+    co_return MemberProgress();
+  }
+  try {
+    const auto reading = start_task(loop_, recorder_.read_progress(identify_member(claims, "")));
+    co_return co_await reading.get(loop_.now() + progress_timeout);
+  } catch (const Error& error) {
+    log_warning("progress_not_read", {{"reason", error.what()}});
+  }
+  co_return std::nullopt;
+}
+
+/// The first index takes the longest, so no request should have to wait for it.
+Task<> TitleBrowser::refresh_periodically() {
+  for (co_await loop_.sleep_for(first_refresh_delay);; co_await loop_.sleep_for(refresh_interval)) {
+    co_await load_index();
+  }
+}
+
+}  // namespace playhead

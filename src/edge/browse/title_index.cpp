@@ -1,0 +1,202 @@
+#include "edge/browse/title_index.hpp"
+
+#include <ranges>
+
+#include "catalogue/film_metadata_view.hpp"
+
+namespace playhead {
+namespace {
+
+/// Leaves room for a suffix and an extension within the 255 bytes of a file's name.
+constexpr std::size_t max_file_name_size = 200;
+
+std::string make_file_name(std::string text) {
+  std::erase_if(text, [](char character) { return std::string_view(":*?\"<>").find(character) != std::string::npos; });
+  std::ranges::replace_if(
+      text, [](char character) { return character == '/' || character == '\\' || character == '|'; }, '-');
+  text.erase(0, text.find_first_not_of(". "));
+  if (text.size() > max_file_name_size) {
+    text = make_label(text, max_file_name_size);
+  }
+  return text.empty() ? "Untitled" : text;
+}
+
+/// Uses the forms that the scrapers of Kodi and Infuse recognize.
+std::string make_film_name(const TitleIndex::Film& film) {
+  if (film.series != nullptr) {
+    return fmt::format("{} S{:02}E{:02}", film.series->file_name, film.season, film.episode);
+  }
+  const std::string year = fmt::format("({})", film.year);
+  return make_file_name(film.year == 0 || film.title.find(year) != std::string::npos ? film.title
+                                                                                     : film.title + " " + year);
+}
+
+/// Registers `title` under `name`, or under a longer one if an earlier title has that.
+void claim_file_name(std::unordered_map<std::string_view, const TitleIndex::Title*>& titles, TitleIndex::Title& title,
+                     std::string name, std::string_view id) {
+  for (title.file_name = std::move(name); !titles.emplace(title.file_name, &title).second;) {
+    title.file_name += fmt::format(" [{:08x}]", compute_checksum(id) >> 32U);
+  }
+}
+
+auto get_number(const TitleIndex::Film* film) { return std::pair(film->season, film->episode); }
+
+std::pair<std::string_view, bool> get_identity(const TitleIndex::Title* title) {
+  return {title->file_name, title->is_series};
+}
+
+template <typename Result, typename Map>
+const Result* find_or_null(const Map& map, std::string_view key) {
+  const auto found = map.find(key);
+  return found == map.end() ? nullptr : static_cast<const Result*>(found->second);
+}
+
+}  // namespace
+
+TitleIndex::TitleIndex(const std::vector<std::shared_ptr<const FilmRecord>>& records, const TitleIndex* previous) {
+  films_.reserve(records.size());
+  std::unordered_map<std::string, Series*> series_by_title;
+  for (const auto& record : records) {
+    add_film(*record, previous, series_by_title);
+  }
+  for (Series& series : std::views::values(series_)) {
+    std::ranges::sort(series.episodes, {},
+                      [](const Film* film) { return std::tie(film->season, film->episode, film->added_at, film->id); });
+    titles_by_title_.push_back(&series);
+  }
+  assign_file_names();
+  std::ranges::sort(titles_by_title_, [](const Title* left, const Title* right) {
+    const std::weak_ordering order = compare_titles(left->folded_title, right->folded_title);
+    return order != 0 ? order < 0 : get_identity(left) < get_identity(right);
+  });
+  titles_by_time_ = titles_by_title_;
+  std::ranges::sort(titles_by_time_, std::greater(),
+                    [](const Title* title) { return std::pair(title->added_at, get_identity(title)); });
+}
+
+void TitleIndex::add_film(const FilmRecord& record, const TitleIndex* previous,
+                          std::unordered_map<std::string, Series*>& series_by_title) {
+  FilmMetadata metadata = get_film_metadata(record);
+  const Film* known = previous != nullptr ? previous->find_film(record.id) : nullptr;
+  Film& film = films_.emplace_back();
+  film.title = record.title;
+  film.folded_title =
+      known != nullptr && known->title == record.title ? known->folded_title : fold_searched_text(record.title);
+  film.added_at = record.addition_version;
+  film.is_ready = record.state == FilmState::ready;
+  film.id = record.id;
+  film.year = metadata.year;
+  film.imdb_id = metadata.external_ids["imdb"];
+  films_by_id_.emplace(film.id.value, &film);
+  if (!metadata.is_episode()) {
+    titles_by_title_.push_back(&film);
+    return;
+  }
+  Series*& series = series_by_title[metadata.series];
+  if (series == nullptr) {
+    std::string key = fold_searched_text(metadata.series);
+    std::erase(key, ' ');
+    const std::string id = fmt::format("{:016x}", compute_checksum(key.empty() ? metadata.series : key));
+    series = &series_.try_emplace(id, Title{metadata.series, fold_searched_text(metadata.series)}, id).first->second;
+  }
+  series->is_series = true;
+  series->added_at = std::max(series->added_at, film.added_at);
+  series->is_ready = series->is_ready || film.is_ready;
+  series->episodes.push_back(&film);
+  film.series = series;
+  film.season = metadata.season.value_or(1);
+  film.episode = *metadata.episode;
+}
+
+void TitleIndex::assign_file_names() {
+  for (auto& [id, series] : series_) {
+    claim_file_name(series_by_file_name_, series, make_file_name(series.title), id);
+  }
+  // A player's library knows a film by its name, so a later addition must not take it.
+  std::vector<Film*> by_time(films_.size());
+  std::ranges::transform(films_, by_time.begin(), [](Film& film) { return &film; });
+  std::ranges::sort(by_time, {}, [](const Film* film) { return std::tie(film->added_at, film->id); });
+  for (Film* film : by_time) {
+    claim_file_name(films_by_file_name_, *film, make_film_name(*film), film->id.value);
+  }
+}
+
+const TitleIndex::Film* TitleIndex::find_film(const FilmId& id) const {
+  return find_or_null<Film>(films_by_id_, id.value);
+}
+
+const TitleIndex::Film* TitleIndex::find_film_by_file_name(std::string_view name) const {
+  return find_or_null<Film>(films_by_file_name_, name);
+}
+
+const TitleIndex::Series* TitleIndex::find_series(const std::string& id) const {
+  return series_.contains(id) ? &series_.at(id) : nullptr;
+}
+
+const TitleIndex::Series* TitleIndex::find_series_by_file_name(std::string_view name) const {
+  return find_or_null<Series>(series_by_file_name_, name);
+}
+
+std::vector<const TitleIndex::Title*> TitleIndex::select_titles(const Selection& selection) const {
+  std::vector<const Title*> selected;
+  const auto select_title = [&](const Title* title) {
+    const bool is_match = selection.query.matches(title->folded_title);
+    if (is_match && selection.is_series.value_or(title->is_series) == title->is_series &&
+        (title->is_ready || !selection.needs_ready)) {
+      selected.push_back(title);
+    }
+    return is_match;
+  };
+  for (const Title* title : selection.order == Order::title ? titles_by_title_ : titles_by_time_) {
+    if (!select_title(title) && title->is_series) {
+      std::ranges::for_each(static_cast<const Series*>(title)->episodes, select_title);
+    }
+  }
+  return selected;
+}
+
+std::vector<const TitleIndex::Film*> TitleIndex::list_unfinished_films(const MemberProgress& progress) const {
+  std::vector<const Film*> unfinished;
+  std::set<const Series*> decided_series;
+  for (const FilmId& id : progress.list_played_films()) {
+    const Film* film = find_film(id);
+    if (film == nullptr || !film->is_ready ||
+        (film->series != nullptr && !decided_series.insert(film->series).second)) {
+      continue;
+    }
+    if (progress.get_position_s(id) > 0) {
+      unfinished.push_back(film);
+    } else if (progress.is_watched(id)) {
+      while (film != nullptr && progress.is_watched(film->id)) {
+        film = find_next_episode(*film);
+      }
+      if (film != nullptr) {
+        unfinished.push_back(film);
+      }
+    }
+  }
+  return unfinished;
+}
+
+const TitleIndex::Film& TitleIndex::choose_episode(const Series& series, const MemberProgress& progress) const {
+  const std::vector<const Film*> unfinished = list_unfinished_films(progress);
+  if (const auto begun = std::ranges::find(unfinished, &series, &Film::series); begun != unfinished.end()) {
+    return **begun;
+  }
+  // Season 0 holds the specials.
+  return *std::ranges::min(series.episodes, {}, [&progress](const Film* film) {
+    return std::tuple(!film->is_ready, film->season == 0, progress.is_watched(film->id));
+  });
+}
+
+const TitleIndex::Film* TitleIndex::find_next_episode(const Film& film) {
+  if (film.series == nullptr) {
+    return nullptr;
+  }
+  const std::vector<const Film*>& episodes = film.series->episodes;
+  const auto next = std::ranges::find_if(std::ranges::upper_bound(episodes, get_number(&film), {}, get_number),
+                                         episodes.end(), &Film::is_ready);
+  return next == episodes.end() ? nullptr : *next;
+}
+
+}  // namespace playhead

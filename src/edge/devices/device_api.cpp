@@ -1,0 +1,90 @@
+#include "edge/devices/device_api.hpp"
+
+#include <regex>
+
+#include "edge/access/access_control.hpp"
+#include "edge/devices/device_links.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr Duration poll_hold_duration = 5s;
+constexpr Duration poll_interval = 500ms;
+
+std::string get_string_or(const RequestBody& body, const std::string& name, const std::string& default_value) {
+  return body.contains(name) && !body.get_string(name).empty() ? body.get_string(name) : default_value;
+}
+
+HttpResponse make_private_response(const Json& body) {
+  HttpResponse response = make_json_response(body);
+  response.headers["Cache-Control"] = "no-store";
+  return response;
+}
+
+}  // namespace
+
+Task<HttpResponse> DeviceApi::list_devices(const ApiRequest& request) {
+  require_member_name(request.claims);
+  if (request.claims.film) {
+    require_device_manager(request.claims);
+  }
+  Json body = {{"devices", Json::array()}};
+  for (const Device& device : co_await devices_.list_devices(request.claims)) {
+    body["devices"].push_back(device.describe());
+  }
+  co_return make_private_response(body);
+}
+
+Task<HttpResponse> DeviceApi::add_player(const ApiRequest& request) {
+  static const std::regex rendition_pattern("original|auto|source|[1-9][0-9]{2,3}p");
+  const RequestBody body(request.http.body);
+  const std::string rendition = get_string_or(body, "rendition", original_rendition.value);
+  if (rendition.size() > original_rendition.value.size() || !std::regex_match(rendition, rendition_pattern)) {
+    throw Error(
+        ErrorCode::bad_request,
+        fmt::format("rendition must be original, auto, source or a height such as 720p, not '{:.100}'", rendition));
+  }
+  const std::string name = get_string_or(body, "name", "Player");
+  const auto [device, secret] = co_await devices_.add_player(request.claims, name, rendition);
+  const std::string url = make_device_url(membership_, secret) + "/";
+  Json reply = device.describe();
+  reply.update({{"url", url},
+                {"webdav_url", "dav" + url.substr(std::string_view("http").size())},
+                {"playlist_url", url},
+                {"manifest_url", url + "manifest.json"},
+                {"stremio_url", fmt::format("stremio{}manifest.json", url.substr(url.find(':')))}});
+  co_return make_private_response(reply);
+}
+
+Task<HttpResponse> DeviceApi::remove_device(const ApiRequest& request) {
+  const std::string& id = request.path_parameters.at("device_id");
+  if (request.claims.device != id) {
+    require_device_manager(request.claims);
+  }
+  const bool is_confirmed = co_await devices_.remove_device(request.claims, id);
+  co_return make_json_response(Json::object(), is_confirmed ? 200 : 202);
+}
+
+Task<HttpResponse> DeviceApi::begin_pairing(const ApiRequest& request) {
+  const std::string name = get_string_or(RequestBody(request.http.body), "name", "Browser");
+  co_return make_private_response(co_await pairings_.begin_pairing(name, find_client_address(request.http)));
+}
+
+Task<HttpResponse> DeviceApi::poll_pairing(const ApiRequest& request) {
+  const std::string secret = RequestBody(request.http.body).get_string("secret");
+  for (const TimePoint deadline = loop_.now() + poll_hold_duration;;) {
+    const Json state = co_await pairings_.poll_pairing(secret);
+    if (state.contains("token") || loop_.now() >= deadline) {
+      co_return make_private_response(state);
+    }
+    co_await loop_.sleep_for(poll_interval, request.disconnected);
+  }
+}
+
+Task<HttpResponse> DeviceApi::approve_pairing(const ApiRequest& request) {
+  const RequestBody body(request.http.body);
+  const std::string name = get_string_or(body, "name", "");
+  co_return make_json_response(co_await pairings_.approve_pairing(request.claims, body.get_string("code"), name));
+}
+
+}  // namespace playhead

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "edge/api_request.hpp"
+#include "edge/devices/pairing_service.hpp"
+
+namespace playhead {
+
+/// The routes with which a member adds, pairs, lists and removes devices.
+class DeviceApi {
+ public:
+  DeviceApi(EventLoop& loop, const Membership& membership, DeviceRegistry& devices, PairingService& pairings)
+      : loop_(loop), membership_(membership), devices_(devices), pairings_(pairings) {}
+
+  Task<HttpResponse> list_devices(const ApiRequest& request);
+  Task<HttpResponse> add_player(const ApiRequest& request);
+  Task<HttpResponse> remove_device(const ApiRequest& request);
+  Task<HttpResponse> begin_pairing(const ApiRequest& request);
+  Task<HttpResponse> poll_pairing(const ApiRequest& request);
+  Task<HttpResponse> approve_pairing(const ApiRequest& request);
+
+ private:
+  EventLoop& loop_;
+  const Membership& membership_;
+  DeviceRegistry& devices_;
+  PairingService& pairings_;
+};
+
+}  // namespace playhead

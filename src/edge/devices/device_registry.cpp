@@ -1,0 +1,188 @@
+#include "edge/devices/device_registry.hpp"
+
+#include <boost/algorithm/string/case_conv.hpp>
+
+#include "core/hash.hpp"
+#include "core/unicode.hpp"
+
+namespace playhead {
+namespace {
+
+/// 32 characters that cannot be mistaken for each other, so a secret has 80 bits.
+constexpr std::string_view secret_alphabet = "0123456789abcdefghjkmnpqrstvwxyz";
+constexpr std::size_t secret_length = 16;
+constexpr std::size_t id_byte_count = 12;
+constexpr std::size_t max_name_size = 100;
+constexpr std::size_t max_device_count = 20;
+/// Each removal takes memory on every host for good.
+constexpr std::int64_t max_recent_removal_count = 30;
+constexpr std::int64_t removal_window_days = 30;
+constexpr Duration browser_token_lifetime = 10 * 365 * 24h;
+constexpr std::string_view signature_purpose = "device-v1";
+constexpr std::string_view device_prefix = "device/";
+
+std::string compute_device_id(std::string_view secret) {
+  return encode_base64url(compute_sha256(secret).substr(0, id_byte_count));
+}
+
+/// No member's record has such a name, because an AccountId has no dot.
+std::string get_player_record(const std::string& id) { return "device." + id; }
+std::string get_field_name(const std::string& id) { return std::string(device_prefix) + id; }
+
+/// Undoes what a user may have made of a secret in typing it.
+std::string normalize_secret(std::string secret) {
+  boost::to_lower(secret);
+  std::ranges::replace(secret, 'o', '0');
+  std::ranges::replace_if(secret, [](char character) { return character == 'i' || character == 'l'; }, '1');
+  return secret;
+}
+
+Error make_unknown_url_error() {
+  return {ErrorCode::not_found, "no device has this URL; check it, or add the device again on the player page"};
+}
+
+}  // namespace
+
+const std::string& require_member_name(const TokenClaims& claims) {
+  if (!claims.subject || claims.subject->empty() || claims.subject->size() > max_member_name_size) {
+    throw Error(ErrorCode::forbidden, fmt::format("the route needs a token whose sub claim names a member in 1 to {} "
+                                                  "bytes",
+                                                  max_member_name_size));
+  }
+  return *claims.subject;
+}
+
+void require_device_manager(const TokenClaims& claims) {
+  require_member_name(claims);
+  if (claims.film || !claims.device.empty()) {
+    throw Error(ErrorCode::forbidden, "a paired device, or a token for one film, cannot add or remove other devices");
+  }
+}
+
+TokenClaims Device::make_claims() const {
+  return {.role = Role::viewer, .subject = member, .issued_at_s = token_issued_at_s, .device = id};
+}
+
+Json Device::describe() const {
+  return {
+      {"device_id", id}, {"name", name}, {"kind", is_player ? "player" : "browser"}, {"created_at_s", created_at_s}};
+}
+
+Task<std::pair<Device, std::string>> DeviceRegistry::add_player(TokenClaims owner, std::string name,
+                                                                std::string rendition) {
+  std::string secret = generate_random_bytes(secret_length);
+  for (char& character : secret) {
+    character = secret_alphabet[static_cast<unsigned char>(character) % secret_alphabet.size()];
+  }
+  Device device{compute_device_id(secret), std::move(name), true, 0, std::move(rendition)};
+  device = co_await add_device(std::move(owner), std::move(device));
+  const std::map<std::string, Json> values{{"device", device},
+                                           {"signature", secrets_.sign(signature_purpose, device.id)}};
+  co_await members_.write_record(get_player_record(device.id), values, members_.make_timestamp());
+  co_return std::pair(device, secret);
+}
+
+Task<std::pair<Device, std::string>> DeviceRegistry::add_browser(TokenClaims owner, std::string name) {
+  Device device{encode_base64url(generate_random_bytes(id_byte_count)), std::move(name)};
+  device = co_await add_device(std::move(owner), std::move(device));
+  co_return std::pair(device, issue_token(secrets_, device.make_claims(), browser_token_lifetime));
+}
+
+Task<std::vector<Device>> DeviceRegistry::list_devices(TokenClaims owner) {
+  co_return select_devices(co_await members_.read_record(identify_member(owner, "").value));
+}
+
+Task<bool> DeviceRegistry::remove_device(TokenClaims owner, std::string id) {
+  const std::string record = identify_member(owner, "").value;
+  if (owner.device != id && !(co_await members_.read_record(record)).contains(get_field_name(id))) {
+    throw Error(ErrorCode::not_found, fmt::format("the member has no device '{:.100}'", id));
+  }
+  const Revocation revocation{make_device_revocation_key(id)};
+  const bool is_confirmed = co_await revocations_.add_revocation(revocation);
+  log_info("device_removed", {{"member", owner.subject}, {"device", id}, {"is_confirmed", is_confirmed}});
+  const std::map<std::string, Json> tombstone{{get_field_name(id), nullptr}};
+  try {
+    co_await members_.write_record(record, tombstone, members_.make_timestamp());
+  } catch (const Error& error) {
+    // The revocation alone ends the device and hides it.
+    log_warning("device_record_not_updated", {{"device", id}, {"reason", error.what()}});
+  }
+  co_return is_confirmed;
+}
+
+Task<Device> DeviceRegistry::find_player(std::string secret) {
+  if (secret.size() != secret_length) {
+    throw make_unknown_url_error();
+  }
+  const std::string id = compute_device_id(normalize_secret(std::move(secret)));
+  std::optional<Player> player = players_.find(id);
+  const std::string signature = secrets_.sign(signature_purpose, id);
+  if (player && player->signature == signature) {
+    co_return player->device;
+  }
+  player = co_await load_player(id);
+  if (!secrets_.verify(signature_purpose, id, player->signature)) {
+    throw make_unknown_url_error();
+  }
+  if (std::exchange(player->signature, signature) != signature) {
+    const std::map<std::string, Json> values{{"signature", signature}};
+    co_await members_.write_record(get_player_record(id), values, members_.make_timestamp());
+  }
+  players_.insert(id, *player, 1);
+  co_return player->device;
+}
+
+Task<Device> DeviceRegistry::add_device(TokenClaims owner, Device device) {
+  require_device_manager(owner);
+  const std::string record = identify_member(owner, "").value;
+  const Subscription permit = co_await addition_lock_.acquire();
+  const Fields fields = co_await members_.read_record(record);
+  if (select_devices(fields).size() >= max_device_count) {
+    throw Error(ErrorCode::limit_exceeded,
+                fmt::format("the member has {} devices; remove one first", max_device_count));
+  }
+  const Timestamp now = members_.make_timestamp();
+  const auto is_recent_removal = [now](const auto& field) {
+    return field.first.starts_with(device_prefix) && field.second.value == "null" &&
+           field.second.written_at > now - removal_window_days * 24 * 3600 * 1000;
+  };
+  if (std::ranges::count_if(fields, is_recent_removal) >= max_recent_removal_count) {
+    throw Error(ErrorCode::limit_exceeded, fmt::format("the member has removed {} devices within {} days",
+                                                       max_recent_removal_count, removal_window_days));
+  }
+  device.name = make_label(device.name, max_name_size);
+  device.created_at_s = now / 1000;
+  device.member = *owner.subject;
+  device.token_issued_at_s = owner.issued_at_s;
+  const std::map<std::string, Json> values{{get_field_name(device.id), device}};
+  co_await members_.write_record(record, values, now);
+  log_info("device_added", {{"member", device.member}, {"device", device.id}, {"is_player", device.is_player}});
+  co_return device;
+}
+
+std::vector<Device> DeviceRegistry::select_devices(const Fields& fields) const {
+  std::multimap<Timestamp, Device> by_time;
+  for (const auto& [name, field] : fields) {
+    if (name.starts_with(device_prefix) && field.value != "null") {
+      by_time.emplace(field.written_at, Json::parse(field.value));
+    }
+  }
+  std::vector<Device> devices;
+  for (const auto& [time, device] : by_time) {
+    if (!access_.find_refusal_reason(device.make_claims())) {
+      devices.push_back(device);
+    }
+  }
+  return devices;
+}
+
+Task<DeviceRegistry::Player> DeviceRegistry::load_player(std::string id) {
+  const Subscription permit = co_await lookup_permits_.acquire();
+  const Fields fields = co_await members_.read_record(get_player_record(id));
+  if (!fields.contains("device")) {
+    throw make_unknown_url_error();
+  }
+  co_return Player{Json::parse(fields.at("device").value), Json::parse(fields.at("signature").value)};
+}
+
+}  // namespace playhead

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "edge/api_request.hpp"
+#include "edge/progress/progress_recorder.hpp"
+#include "edge/viewing/link_homes.hpp"
+#include "planner/original_file.hpp"
+
+namespace playhead {
+
+/// Tells the ProgressRecorder on a link's home what the responses with the film's own file have sent.
+class FileReadObserver {
+ public:
+  FileReadObserver(EventLoop& loop, LinkHomes& homes, ProgressRecorder& recorder);
+
+  /// Returns `stream`, which is the film's file from `offset` on, with the reports added.
+  BodyStream observe_stream(const ApiRequest& request, std::shared_ptr<const FilePartition> partition,
+                            std::int64_t offset, BodyStream stream);
+
+ private:
+  struct Report {
+    /// Distinguishes the responses of one host.
+    std::int64_t response_number = 0;
+    /// How long ago the response was requested.
+    Duration response_age{};
+    /// The positions that have been sent since the previous report. Without them, the player is only present.
+    std::optional<std::pair<double, double>> sent_s;
+
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Report, response_number, response_age, sent_s)
+  };
+  struct NewestResponse {
+    std::int64_t number = 0;
+    TimePoint requested_at;
+    TimePoint reported_at;
+  };
+  class Response;
+
+  Task<NoMessage> apply_report(HomeCall call, Report report);
+
+  EventLoop& loop_;
+  ProgressRecorder& recorder_;
+  std::int64_t response_count_ = 0;
+  LruCache<ViewerKey, NewestResponse> newest_responses_{20'000};
+  HomeMethod<Report, NoMessage> report_;
+};
+
+}  // namespace playhead

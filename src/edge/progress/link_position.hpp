@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+
+#include "media/film_info.hpp"
+
+namespace playhead {
+
+/// Estimates the picture that a stock player shows from the times at which it reads the film. A player may be minutes
+/// ahead with its reads, so the estimate follows the clock from its latest seek. It stands still while the player reads
+/// nothing, and then advances by no more than the player reads, which tells a pause from a reader with large blocks.
+/// See journal/member-state.md.
+class LinkPositionEstimator {
+ public:
+  void record_read(double start_s, double end_s, TimePoint now);
+  /// Notes that the player is still connected, or was until now.
+  void record_presence(TimePoint now);
+
+  /// Returns nullopt until the player has played for a few seconds since its seek, so that a probe is no position.
+  std::optional<double> get_position_s() const;
+
+ private:
+  bool has_played() const;
+  void advance(double duration_s);
+
+  std::optional<TimePoint> updated_at_;
+  double seek_s_ = 0;
+  double position_s_ = 0;
+  double read_s_ = 0;
+  /// The time without reads that may have been playback, until `credit_expiry_`.
+  double credit_s_ = 0;
+  TimePoint credit_expiry_ = TimePoint::min();
+};
+
+/// Infers the track of one kind that a stock player's user has chosen, from the segments that it requests.
+class LinkTrackDetector {
+ public:
+  void record_request(const Rendition& track, TimePoint now);
+  /// Returns each new choice once. The film's default is none, unless the player has had another track.
+  std::optional<RenditionId> take_choice();
+
+ private:
+  /// The only track that has been requested since `requested_since_`.
+  RenditionId requested_;
+  TimePoint requested_since_;
+  std::optional<RenditionId> choice_;
+  std::optional<RenditionId> taken_choice_;
+};
+
+}  // namespace playhead

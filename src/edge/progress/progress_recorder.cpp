@@ -1,0 +1,182 @@
+#include "edge/progress/progress_recorder.hpp"
+
+#include <ranges>
+
+namespace playhead {
+namespace {
+
+constexpr Duration scan_interval = 500ms;
+/// With the scan and the write itself, a crash loses at most 10 s.
+constexpr Duration steady_save_interval = 4s;
+/// Half of the longest interval between heartbeats, so that a player which vanishes is off by no more than that.
+constexpr Duration max_clocked_time = 5s;
+/// How long an inactive playback is kept: long if it is unsaved, or a link that may only have paused.
+constexpr Duration long_lifetime = 6h;
+constexpr Duration short_lifetime = 2min;
+
+}  // namespace
+
+ProgressRecorder::ProgressRecorder(EventLoop& loop, const Catalogue& catalogue, const ViewingTable& viewings,
+                                   MemberStore& members, StreamLimiter& limiter)
+    : loop_(loop), catalogue_(catalogue), viewings_(viewings), members_(members), limiter_(limiter) {
+  loop.supervise("edge.save_progress", [this] { return save_periodically(); });
+}
+
+void ProgressRecorder::record_link_request(const ViewingId& id, const FilmInfo& info, const RenditionId& track,
+                                           SegmentIndex index) {
+  const Rendition& rendition = info.get_rendition(track);
+  if (rendition.kind == RenditionKind::video) {
+    record_link_read(id, info.timeline.get_segment_start_s(index), info.timeline.get_segment_start_s(index + 1));
+    return;
+  }
+  Playback& playback = get_playback(id);
+  LinkTrackDetector& detector = playback.track_detectors[rendition.kind];
+  detector.record_request(rendition, loop_.now());
+  if (const std::optional<RenditionId> choice = detector.take_choice()) {
+    FieldValues values = make_track_fields(id.claims.film, info, rendition.kind, choice->value);
+    values.merge(playback.unsaved_tracks);
+    playback.unsaved_tracks = std::move(values);
+  }
+}
+
+void ProgressRecorder::record_link_read(const ViewingId& id, double start_s, double end_s) {
+  Playback& playback = get_playback(id);
+  playback.estimator.record_read(start_s, end_s, loop_.now());
+  update_link(playback);
+}
+
+void ProgressRecorder::record_link_presence(const ViewingId& id) {
+  Playback& playback = get_playback(id);
+  playback.estimator.record_presence(loop_.now());
+  update_link(playback);
+}
+
+Task<> ProgressRecorder::save_all() {
+  read_statements();
+  const auto all = std::views::values(playbacks_);
+  const std::vector selected(all.begin(), all.end());
+  // The second round writes what has changed during a write that was already in progress.
+  for (int round = 0; round < 2; ++round) {
+    std::ranges::for_each(selected, std::bind_front(&ProgressRecorder::start_save, this));
+    for (const std::shared_ptr<Playback>& playback : selected) {
+      if (const std::optional<Future<>> save = playback->save) {
+        co_await save->get();
+      }
+    }
+  }
+}
+
+Task<MemberProgress> ProgressRecorder::read_progress(AccountId member) {
+  read_statements();
+  // A write has to wait for disks, so the positions that this host knows are joined instead.
+  Fields recent;
+  for (const auto& playback : std::views::values(playbacks_)) {
+    if (playback->id.claims.member != member || !playback->position_s) {
+      continue;
+    }
+    if (const auto film = catalogue_.find_film(playback->id.claims.film); film && film->state == FilmState::ready) {
+      for (const auto& [name, value] : make_position_fields(*film, *playback->position_s)) {
+        recent[name].join({playback->changed_at, dump_json(value)});
+      }
+    }
+  }
+  Fields fields = co_await members_.read_record(member.value);
+  join_maps(fields, recent);
+  co_return MemberProgress(std::move(fields));
+}
+
+ProgressRecorder::Playback& ProgressRecorder::get_playback(const ViewingId& id) {
+  std::shared_ptr<Playback>& playback = playbacks_[id.key];
+  if (!playback) {
+    playback = std::make_shared<Playback>(id);
+  }
+  playback->active_at = loop_.now();
+  return *playback;
+}
+
+void ProgressRecorder::set_position(Playback& playback, std::optional<double> position_s) {
+  // A token without a name is no member whose record anybody could read again.
+  if (position_s && position_s != playback.position_s && !playback.id.claims.member_name.empty()) {
+    playback.position_s = position_s;
+    playback.changed_at = members_.make_timestamp();
+    playback.is_saved = false;
+  }
+}
+
+void ProgressRecorder::update_link(Playback& playback) {
+  if (const std::optional<double> position_s = playback.estimator.get_position_s()) {
+    set_position(playback, position_s);
+    limiter_.record_playback(playback.id, loop_.now());
+  }
+}
+
+void ProgressRecorder::read_statements() {
+  for (const auto& [key, viewing] : viewings_.get_viewings()) {
+    const Playhead& playhead = viewing->playhead;
+    const bool is_playing = playhead.statement.state == PlaybackState::playing;
+    const auto known = playbacks_.find(key);
+    const bool is_followed = known == playbacks_.end()
+                                 ? viewing->is_attached && is_playing
+                                 : viewing->is_attached || (viewing->is_closed && known->second->is_attached);
+    if (viewing->id.claims.is_link() || !is_followed) {
+      if (known != playbacks_.end()) {
+        known->second->is_attached = false;
+      }
+      continue;
+    }
+    Playback& playback = get_playback(viewing->id);
+    playback.is_attached = viewing->is_attached;
+    const Generation previous = std::exchange(playback.generation, playhead.statement.generation);
+    playback.is_urgent = playback.is_urgent || !is_playing || !playback.is_attached || previous != playback.generation;
+    set_position(playback, playhead.get_position_s(std::min(loop_.now(), playhead.stated_at + max_clocked_time)));
+    if (is_playing && playback.is_attached) {
+      limiter_.record_playback(playback.id, playhead.stated_at);
+    }
+  }
+}
+
+void ProgressRecorder::start_save(const std::shared_ptr<Playback>& playback) {
+  if (playback->is_saved || playback->save) {
+    return;
+  }
+  playback->is_saved = true;
+  playback->is_urgent = false;
+  const auto film = catalogue_.find_film(playback->id.claims.film);
+  if (film && film->state == FilmState::ready) {
+    playback->save_started_at = loop_.now();
+    FieldValues values = make_position_fields(*film, *playback->position_s);
+    values.merge(FieldValues(playback->unsaved_tracks));
+    playback->save = start_task(loop_, write_fields(playback, std::move(values), playback->changed_at));
+  }
+}
+
+Task<> ProgressRecorder::write_fields(std::shared_ptr<Playback> playback, FieldValues values, Timestamp changed_at) {
+  const ScopeExit on_exit([&playback] { playback->save.reset(); });
+  try {
+    co_await members_.write_record(playback->id.claims.member.value, values, changed_at);
+    std::erase_if(playback->unsaved_tracks,
+                  [&values](const auto& track) { return values[track.first] == track.second; });
+  } catch (const Error& error) {
+    playback->is_saved = false;
+    log_debug("progress_not_saved", {{"viewer", playback->id.key}, {"reason", error.what()}});
+  }
+}
+
+Task<> ProgressRecorder::save_periodically() {
+  while (true) {
+    co_await loop_.sleep_for(scan_interval);
+    read_statements();
+    for (const auto& playback : std::views::values(playbacks_)) {
+      if (playback->is_urgent || loop_.now() >= playback->save_started_at + steady_save_interval) {
+        start_save(playback);
+      }
+    }
+    std::erase_if(playbacks_, [this](const auto& entry) {
+      const Playback& playback = *entry.second;
+      const bool is_needed = !playback.is_saved || (playback.id.claims.is_link() && playback.position_s);
+      return loop_.now() > playback.active_at + (is_needed ? long_lifetime : short_lifetime);
+    });
+  }
+}
+
+}  // namespace playhead

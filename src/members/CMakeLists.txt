@@ -1,0 +1,1 @@
+playhead_add_library(members playhead_fleet)

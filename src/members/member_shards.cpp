@@ -1,0 +1,198 @@
+#include "members/member_shards.hpp"
+
+#include <ranges>
+
+#include "core/hash.hpp"
+#include "core/log.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr const char* directory_name = "members";
+constexpr const char* journal_name = "members/journal";
+constexpr Duration min_journal_save_interval = 100ms;
+constexpr Duration write_back_delay = 1min;
+constexpr Duration write_back_check_interval = 10s;
+
+std::string get_file_name(int shard) { return fmt::format("{}/{:04}", directory_name, shard); }
+
+std::string join_text(std::string_view text, const Fields& fields) {
+  Fields joined = decode_fields(text);
+  join_maps(joined, fields);
+  return encode_fields(joined);
+}
+
+}  // namespace
+
+MemberShards::MemberShards(EventLoop& loop, StateFiles files) : loop_(loop), files_(std::move(files)) {
+  loop.supervise("members.write_back", [this] { return write_back_periodically(); });
+}
+
+Task<MemberShards::Content> MemberShards::read_fields(int shard, std::string prefix) {
+  co_await load_once();
+  // The journal is read first, because a field leaves it only after it has reached the file.
+  Fields recent;
+  if (const auto entry = journal_.find(shard); entry != journal_.end()) {
+    const Fields& fields = entry->second.fields;
+    for (auto field = fields.lower_bound(prefix); field != fields.end() && field->first.starts_with(prefix); ++field) {
+      recent.insert(*field);
+    }
+  }
+  if (!stored_shards_.contains(shard)) {
+    co_return Content{Bytes(encode_fields(recent))};
+  }
+  const Content content = co_await run_blocking(loop_, [&] {
+    const std::optional<Bytes> file = read_file(get_file_name(shard));
+    const std::string_view lines = file ? select_lines(file->view(), prefix) : "";
+    return Content{Bytes(recent.empty() ? std::string(lines) : join_text(lines, recent)), file.has_value()};
+  });
+  if (!content.is_established) {
+    digests_.erase(shard);
+  }
+  co_return content;
+}
+
+Task<> MemberShards::join_fields(int shard, Fields fields) {
+  co_await load_once();
+  add_to_journal(shard, fields);
+  co_await save_journal();
+}
+
+Task<> MemberShards::join_into_file(int shard, Bytes text) {
+  co_await load_once();
+  const Subscription lock = co_await file_lock_.acquire();
+  co_await run_blocking(loop_, [&] {
+    const std::optional<Bytes> file = read_file_for_update(get_file_name(shard));
+    std::string joined = join_text(file ? file->view() : "", decode_fields(text.view()));
+    if (!file || joined != file->view()) {
+      files_.write_file(get_file_name(shard), Bytes(std::move(joined)));
+    }
+  });
+  stored_shards_.insert(shard);
+  digests_.erase(shard);
+}
+
+Task<std::set<int>> MemberShards::list_shards() {
+  co_await load_once();
+  std::set<int> shards = stored_shards_;
+  std::ranges::copy(std::views::keys(journal_), std::inserter(shards, shards.end()));
+  co_return shards;
+}
+
+Task<std::uint64_t> MemberShards::compute_digest(int shard) {
+  const auto digest = digests_.try_emplace(shard, std::make_shared<std::optional<std::uint64_t>>()).first->second;
+  if (!*digest) {
+    const Content content = co_await read_fields(shard, "");
+    *digest = compute_checksum(content.text.view());
+  }
+  co_return **digest;
+}
+
+Task<> MemberShards::remove_shard(int shard, std::uint64_t digest) {
+  const Subscription lock = co_await file_lock_.acquire();
+  if (co_await compute_digest(shard) == digest && !journal_.contains(shard)) {
+    co_await run_blocking(loop_, [&] { files_.remove_file(get_file_name(shard)); });
+    stored_shards_.erase(shard);
+    digests_.erase(shard);
+  }
+}
+
+Task<> MemberShards::load_once() {
+  if (is_loaded_) {
+    co_return;
+  }
+  const Subscription lock = co_await journal_lock_.acquire();
+  if (is_loaded_) {
+    co_return;
+  }
+  std::set<int> shards;
+  const Fields fields = co_await run_blocking(loop_, [&] {
+    if (!files_.has_file(directory_name)) {
+      return Fields();
+    }
+    for (const auto& file : std::filesystem::directory_iterator(files_.get_path(directory_name))) {
+      const std::string name = file.path().filename();
+      if (name.size() == 4 && name.find_first_not_of("0123456789") == std::string::npos) {
+        shards.insert(std::stoi(name));
+      }
+    }
+    return decode_fields(read_file_for_update(journal_name).value_or(Bytes()).view());
+  });
+  stored_shards_ = std::move(shards);
+  for (const auto& field : fields) {
+    add_to_journal(get_member_shard(field.first), {field});
+  }
+  is_loaded_ = true;
+}
+
+void MemberShards::add_to_journal(int shard, const Fields& fields) {
+  join_maps(journal_.try_emplace(shard, Fields(), loop_.now()).first->second.fields, fields);
+  digests_.erase(shard);
+  ++journal_version_;
+}
+
+Task<> MemberShards::save_journal() {
+  const std::int64_t required_version = journal_version_;
+  const Subscription lock = co_await journal_lock_.acquire();
+  if (saved_journal_version_ >= required_version) {
+    co_return;
+  }
+  if (loop_.now() < next_journal_save_time_) {
+    co_await loop_.sleep_for(next_journal_save_time_ - loop_.now());
+  }
+  next_journal_save_time_ = loop_.now() + min_journal_save_interval;
+  const std::int64_t version = journal_version_;
+  std::string text;
+  for (const JournalEntry& entry : std::views::values(journal_)) {
+    text += encode_fields(entry.fields);
+  }
+  co_await run_blocking(loop_, [&] { files_.write_file(journal_name, Bytes(std::move(text))); });
+  saved_journal_version_ = version;
+}
+
+Task<> MemberShards::write_back_periodically() {
+  while (true) {
+    co_await loop_.sleep_for(write_back_check_interval);
+    for (const int shard : co_await list_shards()) {
+      if (!journal_.contains(shard) || loop_.now() < journal_.at(shard).oldest_write_time + write_back_delay) {
+        continue;
+      }
+      const Fields written = journal_.at(shard).fields;
+      try {
+        co_await join_into_file(shard, Bytes(encode_fields(written)));
+      } catch (const std::runtime_error& exception) {
+        log_warning("member_shard_not_saved", {{"shard", shard}, {"reason", exception.what()}});
+        journal_.at(shard).oldest_write_time = loop_.now();
+        continue;
+      }
+      JournalEntry& entry = journal_.at(shard);
+      entry.oldest_write_time = loop_.now();
+      std::erase_if(entry.fields, [&written](const auto& field) {
+        const auto found = written.find(field.first);
+        return found != written.end() && found->second.written_at == field.second.written_at &&
+               found->second.value == field.second.value;
+      });
+      if (entry.fields.empty()) {
+        journal_.erase(shard);
+      }
+    }
+  }
+}
+
+std::optional<Bytes> MemberShards::read_file(const std::string& name) const {
+  std::optional<Bytes> content = files_.read_file_or_throw(name);
+  if (!content && files_.has_file(name)) {
+    log_error("member_state_damaged", {{"file", name}});
+  }
+  return content;
+}
+
+std::optional<Bytes> MemberShards::read_file_for_update(const std::string& name) const {
+  std::optional<Bytes> content = read_file(name);
+  if (!content && files_.has_file(name)) {
+    get_system_disk().rename(files_.get_path(name), files_.get_path(name + ".damaged"));
+  }
+  return content;
+}
+
+}  // namespace playhead

@@ -1,0 +1,269 @@
+#include "members/member_store.hpp"
+
+#include <ranges>
+
+namespace playhead {
+namespace {
+
+/// A write goes to stand-ins while a replica host is away, and the fleet may have doubled since.
+constexpr std::size_t read_host_count = 2 * member_replica_count;
+/// Asked if none of those has an established copy. The previous hosts are among them after a sixteenfold growth.
+constexpr std::size_t searched_host_count = 16 * member_replica_count;
+constexpr Duration call_timeout = 3s;
+constexpr Duration shard_call_timeout = 20s;
+/// More than a member's write has. Only a repair has further keys, and ignores the reply.
+constexpr std::size_t max_checked_key_count = 8;
+constexpr Duration drain_retry_interval = 200ms;
+/// For this long after its start, a host assumes that the hosts which have stopped are only slow to start again.
+constexpr Duration fleet_start_duration = 5min;
+
+/// Calls all `targets`, and returns the replies once they are sufficient or every call has ended.
+template <typename Request, typename Reply>
+Task<std::map<HostId, Reply>> call_hosts(
+    EventLoop& loop, HostDirectory& hosts, std::vector<HostId> targets, RpcMethod<Request, Reply> method,
+    Request request, RpcCallOptions options,
+    std::type_identity_t<std::function<bool(const std::map<HostId, Reply>&)>> is_sufficient = {}) {
+  struct Progress {
+    Condition changed;
+    std::size_t pending_count = 0;
+    std::map<HostId, Reply> replies;
+  };
+  const auto progress = std::make_shared<Progress>(Condition(loop), targets.size());
+  const auto record_reply = [](std::shared_ptr<Progress> state, HostId host,
+                               Task<std::optional<Reply>> call) -> Task<> {
+    if (std::optional<Reply> reply = co_await std::move(call)) {
+      state->replies.emplace(host, *std::move(reply));
+    }
+    --state->pending_count;
+    state->changed.notify_all();
+  };
+  for (const HostId& host : targets) {
+    loop.spawn(record_reply(progress, host, hosts.try_call(host, method, request, options)));
+  }
+  while (progress->pending_count > 0 && !(is_sufficient && is_sufficient(progress->replies))) {
+    co_await progress->changed.wait();
+  }
+  co_return progress->replies;
+}
+
+bool has_established_copy(const std::map<HostId, WithPayload<bool>>& replies) {
+  return std::ranges::any_of(std::views::values(replies), &WithPayload<bool>::body);
+}
+
+RpcCallOptions get_call_options(bool is_whole_shard) {
+  return is_whole_shard ? RpcCallOptions{.timeout = shard_call_timeout, .traffic = TrafficClass::bulk}
+                        : RpcCallOptions{call_timeout};
+}
+
+}  // namespace
+
+MemberStore::MemberStore(Rpc& rpc, HostDirectory& hosts, StateFiles files)
+    : loop_(rpc.get_loop()), hosts_(hosts), shards_(loop_, std::move(files)) {
+  rpc.register_method(read_fields_method,
+                      [this](FieldQuery query, const RpcContext&) { return serve_read(std::move(query)); });
+  rpc.register_method(join_fields_method, [this](WithPayload<FieldUpdate> update, const RpcContext&) {
+    return serve_join(std::move(update));
+  });
+  rpc.register_method(compare_shards_method, [this](std::map<int, std::uint64_t> digests, const RpcContext&) {
+    return serve_comparison(std::move(digests));
+  });
+}
+
+Task<Fields> MemberStore::read_record(std::string record) {
+  const FieldQuery query{get_member_shard(record), record + "/"};
+  return read_fields(query);
+}
+
+Task<> MemberStore::write_record(std::string record, std::map<std::string, Json> values, Timestamp written_at) {
+  const auto make_update = [&](Timestamp timestamp) {
+    Fields fields;
+    for (const auto& [name, value] : values) {
+      fields[fmt::format("{}/{}", record, name)] = {timestamp, dump_json(value)};
+    }
+    return WithPayload<FieldUpdate>{{get_member_shard(record)}, Bytes(encode_fields(fields))};
+  };
+  const Timestamp latest = co_await replicate_update(make_update(written_at));
+  // A field from the future was written by a host whose clock is ahead, and would hide this later write.
+  if (written_at != earliest_timestamp && latest > clock_.make_timestamp()) {
+    co_await replicate_update(make_update(latest + 1));
+  }
+}
+
+Task<std::string> MemberStore::export_shard(int shard) {
+  const FieldQuery query{shard};
+  const Fields fields = co_await read_fields(query);
+  co_return co_await run_blocking(loop_, [&fields] { return encode_fields(fields); });
+}
+
+Task<> MemberStore::import_fields(std::string text) {
+  const std::map<int, Bytes> texts = co_await run_blocking(loop_, [&text] {
+    std::map<int, Fields> shards;
+    for (auto& [key, field] : decode_fields(text)) {
+      if (!Json::accept(field.value)) {
+        throw Error(ErrorCode::bad_request, fmt::format("the value of '{:.100}' is no JSON text", key));
+      }
+      shards[get_member_shard(key)].emplace(key, std::move(field));
+    }
+    std::map<int, Bytes> encoded;
+    for (const auto& [shard, fields] : shards) {
+      encoded.emplace(shard, encode_fields(fields));
+    }
+    return encoded;
+  });
+  for (const auto& [shard, shard_text] : texts) {
+    const WithPayload<FieldUpdate> update{{shard, true}, shard_text};
+    co_await replicate_update(update);
+  }
+}
+
+Task<> MemberStore::drain(Duration timeout) {
+  const TimePoint deadline = loop_.now() + timeout;
+  try {
+    while (co_await start_task(loop_, repair_.hand_over_shards()).get(deadline) > 0) {
+      co_await loop_.sleep_for(drain_retry_interval);
+      if (hosts_.has_previous_release()) {
+        break;
+      }
+    }
+  } catch (const std::runtime_error& exception) {
+    log_warning("member_state_not_handed_over", {{"reason", exception.what()}});
+  }
+}
+
+Task<Fields> MemberStore::read_fields(FieldQuery query) {
+  ReadReplies replies = co_await read_from_first_hosts(query);
+  if (!has_established_copy(replies)) {
+    std::vector<HostId> others =
+        hosts_.rank_reachable_storage_hosts(get_shard_placement_key(query.shard), searched_host_count);
+    for (const auto& [id, host] : hosts_.get_hosts()) {
+      if (host.is_draining && others.size() < 2 * searched_host_count) {
+        others.push_back(id);
+      }
+    }
+    std::erase_if(others, [&replies](const HostId& host) { return replies.contains(host); });
+    replies.merge(
+        co_await call_hosts(loop_, hosts_, others, read_fields_method, query, get_call_options(query.prefix.empty())));
+  }
+  std::set<std::string_view> texts;
+  for (const WithPayload<bool>& reply : std::views::values(replies)) {
+    texts.insert(reply.payload.view());
+  }
+  if (!has_established_copy(replies) && texts.rbegin()->empty() && may_lack_shards()) {
+    throw Error(ErrorCode::no_quorum, "the hosts that are missing may have the only copies of the member's state");
+  }
+  co_return co_await run_blocking(loop_, [&] {
+    Fields joined;
+    for (const std::string_view text : texts) {
+      join_maps(joined, decode_fields(text));
+    }
+    Fields named;
+    for (auto& [key, field] : joined) {
+      named.emplace_hint(named.end(), key.substr(query.prefix.size()), std::move(field));
+    }
+    return named;
+  });
+}
+
+Task<MemberStore::ReadReplies> MemberStore::read_from_first_hosts(FieldQuery query) {
+  const std::string key = get_shard_placement_key(query.shard);
+  // Two hosts have each confirmed write, so one reply may be missing. A small fleet may have had only one host.
+  const auto is_sufficient = [](const ReadReplies& replies) {
+    return replies.size() + 1 >= read_host_count && has_established_copy(replies);
+  };
+  for (std::vector<HostId> failed_targets;;) {
+    const std::vector<HostId> targets = hosts_.rank_reachable_storage_hosts(key, read_host_count);
+    if (targets == failed_targets) {
+      throw Error(ErrorCode::no_quorum, "too few of the hosts that store the member's state answer");
+    }
+    ReadReplies replies = co_await call_hosts(loop_, hosts_, targets, read_fields_method, query,
+                                              get_call_options(query.prefix.empty()), is_sufficient);
+    if (replies.size() >= std::max(targets.size() - 1, get_quorum_size(key))) {
+      co_return replies;
+    }
+    failed_targets = targets;
+  }
+}
+
+bool MemberStore::may_lack_shards() const {
+  const auto is_reachable = std::bind_front(&HostDirectory::is_reachable, &hosts_);
+  const std::size_t reachable_count = std::ranges::count_if(std::views::keys(hosts_.get_hosts()), is_reachable);
+  const bool is_starting = loop_.now() < started_at_ + fleet_start_duration;
+  const std::size_t fleet_size = std::max(hosts_.get_fleet_size(), is_starting ? hosts_.get_peak_fleet_size() : 0);
+  // A silent site has at most one copy.
+  return fleet_size >= reachable_count + hosts_.get_held_hosts().size() + member_replica_count;
+}
+
+Task<Timestamp> MemberStore::replicate_update(WithPayload<FieldUpdate> update) {
+  const std::string key = get_shard_placement_key(update.body.shard);
+  for (std::vector<HostId> failed_targets;;) {
+    const std::vector<HostId> targets = hosts_.rank_reachable_storage_hosts(key, member_replica_count);
+    if (targets == failed_targets) {
+      throw Error(ErrorCode::no_quorum, "too few hosts have stored the change of the member's state");
+    }
+    const auto is_confirmed = [&](const std::map<HostId, Timestamp>& replies) {
+      const auto hosts = std::views::keys(replies);
+      return replies.size() >= get_quorum_size(key) &&
+             count_sites({hosts.begin(), hosts.end()}) >= std::min(count_sites(targets), 2UL);
+    };
+    const auto replies = co_await call_hosts(loop_, hosts_, targets, join_fields_method, update,
+                                             get_call_options(update.body.is_established), is_confirmed);
+    if (is_confirmed(replies)) {
+      co_return std::ranges::max(std::views::values(replies));
+    }
+    failed_targets = targets;
+  }
+}
+
+std::size_t MemberStore::get_quorum_size(const std::string& placement_key) const {
+  return hosts_.rank_storage_hosts(placement_key, 2).size();
+}
+
+std::size_t MemberStore::count_sites(const std::vector<HostId>& hosts) const {
+  std::set<std::string> sites;
+  for (const HostId& host : hosts) {
+    if (const auto info = hosts_.get_hosts().find(host); info != hosts_.get_hosts().end()) {
+      sites.insert(info->second.site);
+    }
+  }
+  return sites.size();
+}
+
+Task<WithPayload<bool>> MemberStore::serve_read(FieldQuery query) {
+  const MemberShards::Content content = co_await shards_.read_fields(query.shard, query.prefix);
+  co_return WithPayload<bool>{content.is_established, content.text};
+}
+
+Task<Timestamp> MemberStore::serve_join(WithPayload<FieldUpdate> update) {
+  require_staying();
+  Timestamp latest = 0;
+  if (update.body.is_established) {
+    co_await shards_.join_into_file(update.body.shard, update.payload);
+  } else if (const Fields fields = decode_fields(update.payload.view()); !fields.empty()) {
+    co_await shards_.join_fields(update.body.shard, fields);
+    for (const std::string& key : std::views::keys(fields) | std::views::take(max_checked_key_count)) {
+      const MemberShards::Content stored = co_await shards_.read_fields(update.body.shard, key);
+      latest = std::max(latest, decode_fields(stored.text.view())[key].written_at);
+    }
+  }
+  require_staying();
+  co_return latest;
+}
+
+Task<std::vector<int>> MemberStore::serve_comparison(std::map<int, std::uint64_t> digests) {
+  require_staying();
+  std::vector<int> differing;
+  for (const auto& [shard, digest] : digests) {
+    if (co_await shards_.compute_digest(shard) != digest) {
+      differing.push_back(shard);
+    }
+  }
+  co_return differing;
+}
+
+void MemberStore::require_staying() const {
+  if (hosts_.get_local_host().is_draining && !hosts_.get_hosts().at(hosts_.rank_hosts("", 1).front()).is_draining) {
+    throw Error(ErrorCode::draining, "this host is stopping, and takes no members' state");
+  }
+}
+
+}  // namespace playhead

@@ -1,0 +1,270 @@
+#include "members/member_store.hpp"
+
+#include <fstream>
+#include <random>
+#include <ranges>
+
+#include "unit/cluster/test_fleet.hpp"
+
+namespace playhead {
+namespace {
+
+using testing::Each;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+/// Longer than the delay before a shard gets its file.
+constexpr Duration write_back_time = 75s;
+
+class MemberStoreTest : public testing::Test, public TestFleet {
+ public:
+  ~MemberStoreTest() override {
+    for (auto& [number, host] : hosts) {
+      host.loop.shut_down();
+    }
+  }
+
+  void add_store(int number) {
+    Host& host = get_host(number);
+    stores.try_emplace(number, *host.rpc, host.cluster.get_host_directory(),
+                       StateFiles(host.storage.get_disk(), get_data_directory(number)));
+  }
+  void grow_to(int count) {
+    start_hosts(count);
+    std::ranges::for_each(std::views::iota(0, count), [this](int number) { add_store(number); });
+  }
+  void start(int number) {
+    start_host(number);
+    add_store(number);
+  }
+  void kill(int number) {
+    get_host(number).loop.shut_down();
+    stores.erase(number);
+    kill_host(number);
+  }
+  /// Stops the hosts at the same time, as SIGTERM does.
+  void stop(const std::vector<int>& numbers) {
+    const auto stop_host = [](Host& host, MemberStore& store) -> Task<> {
+      co_await host.cluster.begin_drain();
+      co_await store.drain(12s);
+      co_await host.cluster.leave();
+    };
+    std::vector<Future<>> stops;
+    for (const int number : numbers) {
+      stops.push_back(start_task(get_host(number).loop, stop_host(get_host(number), stores.at(number))));
+    }
+    ASSERT_TRUE(time.advance_until([&] { return std::ranges::all_of(stops, &Future<>::is_ready); }, 30s));
+    stops.clear();
+    std::ranges::for_each(numbers, [this](int number) { kill(number); });
+  }
+
+  void write(int number, const std::string& record, int value, std::optional<Timestamp> written_at = {}) {
+    run_task(number, stores.at(number).write_record(record, {{"field", value}}, written_at.value_or(++timestamp)));
+    expected[record] = std::to_string(value);
+  }
+  void write_records(int number, int count, int value) {
+    for (int index = 0; index < count; ++index) {
+      write(number, fmt::format("member-{}", index), value);
+    }
+  }
+  std::string read(int number, const std::string& record) {
+    return run_task(number, stores.at(number).read_record(record))["field"].value;
+  }
+  std::vector<std::string> list_wrong_records(int number) {
+    std::vector<std::string> wrong;
+    for (const auto& [record, value] : expected) {
+      if (read(number, record) != value) {
+        wrong.push_back(record);
+      }
+    }
+    return wrong;
+  }
+  std::filesystem::path get_shard_path(int number, const std::string& record) const {
+    return get_data_directory(number) / fmt::format("members/{:04}", get_member_shard(record));
+  }
+  std::vector<int> list_holders(const std::string& record) const {
+    std::vector<int> holders;
+    std::ranges::copy_if(std::views::keys(hosts), std::back_inserter(holders),
+                         [&](int number) { return std::filesystem::exists(get_shard_path(number, record)); });
+    return holders;
+  }
+  std::vector<std::vector<int>> list_all_holders() const {
+    std::vector<std::vector<int>> holders;
+    std::ranges::transform(std::views::keys(expected), std::back_inserter(holders),
+                           [this](const std::string& record) { return list_holders(record); });
+    return holders;
+  }
+
+  Timestamp timestamp = 100;
+  std::map<std::string, std::string> expected;
+  std::map<int, MemberStore> stores;
+};
+
+TEST(FieldsTest, SelectsOnlyTheLinesOfOneRecord) {
+  const Fields fields{{"a/x", {1, "1"}}, {"ab/x", {2, "\"a/\""}}, {"ab/y", {3, "null"}}, {"b/x", {4, "4"}}};
+  const std::string text = encode_fields(fields);
+  EXPECT_EQ(encode_fields(decode_fields(text)), text);
+  EXPECT_EQ(select_lines(text, "a/"), "a/x\t1\t1\n");
+  EXPECT_EQ(select_lines(text, "ab/"), "ab/x\t2\t\"a/\"\nab/y\t3\tnull\n");
+  EXPECT_EQ(select_lines(text, "c/"), "");
+  EXPECT_EQ(select_lines(text, ""), text);
+}
+
+TEST_F(MemberStoreTest, ASingleHostKeepsConfirmedWritesAcrossCrashes) {
+  grow_to(1);
+  for (const Duration uptime : {Duration(0s), write_back_time, Duration(0s)}) {
+    write_records(0, 5, static_cast<int>(timestamp));
+    time.advance(uptime);
+    kill(0);
+    start(0);
+    EXPECT_THAT(list_wrong_records(0), IsEmpty());
+  }
+}
+
+TEST_F(MemberStoreTest, EachRecordIsInThreeSitesAndSurvivesTheLossOfOne) {
+  site_count = 3;
+  grow_to(9);
+  write_records(0, 30, 1);
+  time.advance(write_back_time);
+  for (const std::vector<int>& holders : list_all_holders()) {
+    ASSERT_THAT(holders, SizeIs(3));
+    EXPECT_THAT((std::set{holders[0] % 3, holders[1] % 3, holders[2] % 3}), SizeIs(3));
+  }
+  write_records(0, 30, 2);
+  for (const int number : {0, 3, 6}) {
+    kill(number);
+  }
+  time.advance(2s);
+  EXPECT_THAT(list_wrong_records(1), IsEmpty());
+  write_records(1, 30, 3);
+  EXPECT_THAT(list_wrong_records(2), IsEmpty());
+}
+
+TEST_F(MemberStoreTest, ReadsFindRecordsAtOnceAfterGrowthAndTheOldCopiesAreDeleted) {
+  grow_to(2);
+  write_records(0, 30, 1);
+  time.advance(write_back_time);
+  grow_to(20);
+  // A write to a new replica host must not hide the rest of its shard.
+  for (const std::string& record : std::views::keys(expected)) {
+    start_task(get_host(19).loop, stores.at(19).write_record(record, {{"other", 1}}, ++timestamp));
+  }
+  EXPECT_THAT(list_wrong_records(19), IsEmpty());
+  time.advance(2 * write_back_time);
+  EXPECT_THAT(list_all_holders(), Each(SizeIs(3)));
+  EXPECT_THAT(list_wrong_records(7), IsEmpty());
+}
+
+TEST_F(MemberStoreTest, HostsThatStopTogetherHandOverTheirRecords) {
+  grow_to(10);
+  write_records(0, 30, 1);
+  time.advance(write_back_time);
+  write_records(0, 15, 2);
+  stop({2, 3, 4, 5, 6, 7, 8, 9});
+  EXPECT_THAT(list_wrong_records(0), IsEmpty());
+}
+
+TEST_F(MemberStoreTest, AHostWithAnOldDiskUndoesNothing) {
+  grow_to(2);
+  write_records(0, 10, 1);
+  stop({1});
+  time.advance(1s);
+  write_records(0, 10, 2);
+  start(1);
+  ASSERT_TRUE(wait_for_host_count(2));
+  EXPECT_THAT(list_wrong_records(1), IsEmpty());
+  time.advance(5s);
+  kill(0);
+  ASSERT_TRUE(wait_for_host_count(1));
+  EXPECT_THAT(list_wrong_records(1), IsEmpty());
+}
+
+TEST_F(MemberStoreTest, AnIsolatedHostConfirmsNoWriteAndAnswersNoRead) {
+  grow_to(3);
+  write(0, "ada", 1);
+  set_isolated(0, true);
+  EXPECT_THROW(write(0, "ada", 2), Error);
+  EXPECT_THROW(read(0, "ada"), Error);
+  write(1, "ada", 3);
+  set_isolated(0, false);
+  time.advance(5s);
+  EXPECT_EQ(read(0, "ada"), "3");
+}
+
+TEST_F(MemberStoreTest, ARecordWhoseHostsAreAllLostIsUnavailableAndNotEmpty) {
+  grow_to(6);
+  write(0, "ada", 1);
+  time.advance(write_back_time);
+  const std::vector<int> holders = list_holders("ada");
+  std::ranges::for_each(holders, [this](int number) { kill(number); });
+  ASSERT_TRUE(wait_for_host_count(3));
+  const int survivor = hosts.begin()->first;
+  EXPECT_THROW(read(survivor, "ada"), Error);
+  start(holders[0]);
+  ASSERT_TRUE(wait_for_host_count(4));
+  EXPECT_EQ(read(survivor, "ada"), "1");
+}
+
+TEST_F(MemberStoreTest, ADamagedFileIsRepairedAndKept) {
+  grow_to(3);
+  write(0, "ada", 1);
+  time.advance(write_back_time);
+  std::ofstream(get_shard_path(1, "ada"), std::ios::app) << "damage";
+  EXPECT_EQ(read(1, "ada"), "1");
+  time.advance(write_back_time);
+  EXPECT_TRUE(std::filesystem::exists(get_shard_path(1, "ada").string() + ".damaged"));
+  kill(0);
+  kill(2);
+  ASSERT_TRUE(wait_for_host_count(1));
+  EXPECT_EQ(read(1, "ada"), "1");
+}
+
+TEST_F(MemberStoreTest, AWriteFromAClockThatIsAheadHidesNoLaterOne) {
+  grow_to(3);
+  write(0, "ada", 1, stores.at(0).make_timestamp() + 3'600'000);
+  write(1, "ada", 2, stores.at(1).make_timestamp());
+  EXPECT_EQ(read(2, "ada"), "2");
+  write(1, "ada", 3, MemberStore::earliest_timestamp);
+  EXPECT_EQ(read(2, "ada"), "2");
+}
+
+TEST_F(MemberStoreTest, AnImportOfAnOldExportUndoesNothing) {
+  grow_to(3);
+  write(0, "ada", 1);
+  const std::string exported = run_task(1, stores.at(1).export_shard(get_member_shard("ada")));
+  write(0, "ada", 2);
+  run_task(2, stores.at(2).import_fields(exported + "bob/field\t5\t7\n"));
+  EXPECT_EQ(read(0, "ada"), "2");
+  EXPECT_EQ(read(0, "bob"), "7");
+  EXPECT_THROW(run_task(2, stores.at(2).import_fields("bob/field\t6\tnot json\n")), Error);
+  EXPECT_THROW(run_task(2, stores.at(2).import_fields("bob/field\tsoon\t1\n")), Error);
+}
+
+TEST_F(MemberStoreTest, RandomRestartsAndLostDisksLoseNoConfirmedWrite) {
+  constexpr int host_count = 7;
+  std::mt19937 random(1);
+  grow_to(host_count);
+  for (int round = 0; round < 25; ++round) {
+    const int victim = static_cast<int>(random() % host_count);
+    const int client = (victim + 1) % host_count;
+    write_records(victim, 1 + static_cast<int>(random() % 12), round);
+    if (random() % 2 == 0) {
+      stop({victim});
+    } else {
+      kill(victim);
+    }
+    if (random() % 2 == 0) {
+      std::filesystem::remove_all(get_data_directory(victim) / "members");
+    }
+    write_records(client, 1 + static_cast<int>(random() % 6), 100 + round);
+    ASSERT_THAT(list_wrong_records(client), IsEmpty()) << "round " << round;
+    time.advance(std::chrono::seconds(random() % 20));
+    start(victim);
+    ASSERT_TRUE(wait_for_host_count(host_count));
+    ASSERT_THAT(list_wrong_records(victim), IsEmpty()) << "round " << round;
+    time.advance(5s);
+  }
+}
+
+}  // namespace
+}  // namespace playhead
