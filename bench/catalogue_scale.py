@@ -46,7 +46,7 @@ def make_record(environment: Environment) -> Json:
     return record | {"keep": False, "was_kept": False}
 
 
-def fill_etcd(cluster: Cluster, record: Json, film_count: int) -> None:
+def fill_etcd(cluster: Cluster, record: Json, film_count: int, make_title: Callable[[int], str] = str) -> None:
     for first_index in range(0, film_count, FILMS_PER_TRANSACTION):
         values = {}
         for index in range(first_index, min(first_index + FILMS_PER_TRANSACTION, film_count)):
@@ -56,7 +56,7 @@ def fill_etcd(cluster: Cluster, record: Json, film_count: int) -> None:
             digest = hashlib.sha256(torrent.encode()).hexdigest()[:32]
             entry = {"torrent_digest": digest, "is_local": False, "version": record["addition_version"]}
             values[f"torrents/{digest}/0"] = torrent
-            values[f"films/{film_id}"] = json.dumps(entry | {"record": record | {"id": film_id, "title": str(index)}})
+            values[f"films/{film_id}"] = json.dumps(entry | {"record": record | {"id": film_id, "title": make_title(index)}})
         puts = [{"request_put": {"key": encode(KEY_PREFIX + key), "value": encode(values[key])}} for key in values]
         get_json(send_request("POST", f"{cluster.etcd.url}/v3/kv/txn", json={"success": puts}))
 
