@@ -15,7 +15,7 @@ add_custom_command(
   COMMAND ${CMAKE_COMMAND} -E rm -rf ${output_directory}
   COMMAND node_modules/.bin/esbuild player=src/pages/player/main.tsx operator=src/pages/operator/main.tsx
           ass_renderer=src/pages/player/ass_renderer.ts ass_worker=src/pages/player/ass_worker.ts --bundle
-          --minify --format=esm --target=es2022 --log-level=warning --outdir=${output_directory}/assets
+          --minify --format=esm --target=es2022,chrome79 --log-level=warning --outdir=${output_directory}/assets
   COMMAND ${CMAKE_COMMAND} -E copy ${jassub}/wasm/jassub-worker.wasm ${jassub}/wasm/jassub-worker-modern.wasm
           ${jassub}/default.woff2 ${output_directory}/assets
   COMMAND ${CMAKE_COMMAND} -E copy_directory static ${output_directory}

@@ -48,6 +48,18 @@ export interface Chapter {
   title: string;
 }
 
+/** JPEG sheets of tiles in row-major order. Tile n shows the film at about n times `interval_s`. */
+export interface Thumbnails {
+  /** A path on any host, with "{sheet}" in place of the sheet's index. */
+  url_template: string;
+  interval_s: number;
+  count: number;
+  column_count: number;
+  row_count: number;
+  width: number;
+  height: number;
+}
+
 export interface ReadyFilm {
   film_id: string;
   state: "ready";
@@ -61,6 +73,8 @@ export interface ReadyFilm {
   alternate_audio?: AlternateAudio[];
   chapters: Chapter[];
   segment_count: number;
+  poster_url?: string;
+  thumbnails?: Thumbnails;
 }
 
 /** Returns the film's video renditions from the highest quality to the lowest. */
@@ -117,8 +131,8 @@ export interface ErrorBody {
 
 /** The `reason` of `viewing_closed` after which the film's timeline, renditions and tracks may differ. */
 export const PROFILE_CHANGED = "profile_changed";
-/** The values of `reason` with which an operator has ended a viewing. */
-export const REVOCATION_REASONS = ["member_revoked", "link_revoked"];
+/** The values of `reason` with which an operator or the member has ended a viewing. */
+export const REVOCATION_REASONS = ["member_revoked", "link_revoked", "device_removed", "stream_limit"];
 
 /** An error reply of the proxy, or one of the library's: `network_error`, `playback_failed`, `unsupported_browser`, `unsupported_video`. */
 export class PlayheadError extends Error {

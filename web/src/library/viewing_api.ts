@@ -1,6 +1,6 @@
 /** The requests that viewings with statements and plain links have in common. */
 import { callApi, retryRequest, sleepFor } from "./api.js";
-import type { PlayheadError, SeekRange, TimelineDescription, WaitStatus } from "./api.js";
+import type { PlayheadError, ReadyFilm, SeekRange, TimelineDescription, WaitStatus } from "./api.js";
 import type { FleetClient } from "./fleet_client.js";
 
 export interface OpenRequest {
@@ -67,6 +67,25 @@ export function openViewing(
   signal: AbortSignal,
 ): Promise<OpenReply | undefined> {
   return retryRequest(() => postViewing(fleet, createRequest()), signal, onRefusal);
+}
+
+/** Has spare capacity prepare a film from `positionS` on, as for a paused viewer, until `signal` aborts. */
+export async function prefetchFilm(
+  fleet: FleetClient,
+  film: ReadyFilm,
+  positionS: number,
+  preferredRendition: string,
+  signal: AbortSignal,
+): Promise<void> {
+  const { id: rendition } = film.renditions.find(({ id }) => id === preferredRendition) ?? film.renditions[0];
+  const { base_urls, generation } = await postViewing(fleet, { filmId: film.film_id, positionS, rendition });
+  if (signal.aborted) {
+    closeViewing(base_urls);
+    return;
+  }
+  signal.addEventListener("abort", () => closeViewing(base_urls));
+  const body = { generation, sequence: 1, position_s: positionS, state: "paused", rate: 1, rendition };
+  await callApi(`${base_urls[0]}/playhead`, { method: "PUT", body });
 }
 
 /**

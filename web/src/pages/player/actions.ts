@@ -65,6 +65,13 @@ export function togglePlayback({ video }: Playback): void {
   }
 }
 
+/** A remote control's OK button. The arrow keys then move between the controls. */
+export function focusControls(playback: Playback): void {
+  togglePlayback(playback);
+  // Hidden controls cannot take the focus until they have been drawn again.
+  requestAnimationFrame(() => document.querySelector<HTMLElement>(".transport button:nth-child(2)")?.focus());
+}
+
 export function toggleMute({ video }: Playback): void {
   video.muted = !video.muted;
 }

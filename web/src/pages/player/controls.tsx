@@ -14,13 +14,11 @@ import {
   type LucideIcon,
 } from "lucide-preact";
 import type { JSX } from "preact";
-import { useRef, useState } from "preact/hooks";
+import { useState } from "preact/hooks";
 
 import { formatShare, formatTime } from "../shared/format.js";
-import { useWindowEvent } from "../shared/hooks.js";
 import {
   seekBy,
-  seekNear,
   SKIP_S,
   startAirPlay,
   toggleFullscreen,
@@ -32,6 +30,7 @@ import {
 import { Menu } from "./menu.js";
 import { findChapter, listChapterItems, listQualityItems, listTrackItems } from "./menu_items.js";
 import { nameRendition } from "./messages.js";
+import { SeekBar } from "./seek_bar.js";
 import "./controls.css";
 
 function IconButton(props: { label: string; icon: LucideIcon; class?: string; onClick: () => void }): JSX.Element {
@@ -39,74 +38,6 @@ function IconButton(props: { label: string; icon: LucideIcon; class?: string; on
     <button class={`quiet ${props.class ?? ""}`} title={props.label} aria-label={props.label} onClick={props.onClick}>
       <props.icon size={20} />
     </button>
-  );
-}
-
-interface SeekBarProps {
-  playback: Playback;
-  /** The position under the thumb while it is dragged. */
-  dragPositionS?: number;
-  onDrag: (positionS?: number) => void;
-}
-
-/**
- * A drag seeks at its end, so the positions on the way cost no download. A press on the track seeks at once, which is
- * about 0.1 s before a click ends.
- */
-function SeekBar({ playback, dragPositionS, onDrag }: SeekBarProps): JSX.Element {
-  const { film, bufferedEndS } = playback.status;
-  const positionS = dragPositionS ?? playback.status.positionS;
-  /** Set from a press of the mouse until it moves. */
-  const isPressing = useRef(false);
-  const drag = useRef<{ thumbS?: number; soughtS?: number }>({});
-  const seekToThumb = (): void => {
-    const { thumbS, soughtS } = drag.current;
-    if (thumbS !== undefined && thumbS !== soughtS) {
-      drag.current.soughtS = thumbS;
-      seekNear(playback, thumbS);
-    }
-  };
-  const moveThumb = (thumbS: number): void => {
-    onDrag((drag.current.thumbS = thumbS));
-    if (isPressing.current && drag.current.soughtS === undefined) {
-      seekToThumb();
-    }
-  };
-  const finishDrag = (): void => {
-    seekToThumb();
-    isPressing.current = false;
-    // Firefox repeats the input after `pointerup`.
-    setTimeout(() => (drag.current = {}));
-    onDrag(undefined);
-  };
-  // A touch that drags the thumb cancels its pointer, so it ends with no `pointerup`.
-  useWindowEvent("pointerup", finishDrag);
-  useWindowEvent("touchend", finishDrag);
-  return (
-    <div class="seek-bar">
-      <input
-        type="range"
-        aria-label="Position"
-        aria-valuetext={`${formatTime(positionS)} of ${formatTime(film.duration_s)}`}
-        max={film.duration_s}
-        step="any"
-        value={positionS}
-        style={{
-          "--value": formatShare(positionS, film.duration_s),
-          "--buffered": formatShare(dragPositionS ?? bufferedEndS, film.duration_s),
-        }}
-        onPointerDown={({ pointerType }) => (isPressing.current = pointerType === "mouse")}
-        onPointerMove={() => (isPressing.current = false)}
-        onInput={(event) => moveThumb(event.currentTarget.valueAsNumber)}
-        onChange={finishDrag}
-      />
-      {film.chapters.map(
-        ({ start_s }, index) =>
-          start_s > 0 && (
-            <span key={index} class="chapter-mark" style={{ left: formatShare(start_s, film.duration_s) }} />
-          ),
-      )}
-    </div>
   );
 }
 
@@ -138,7 +69,7 @@ function VolumeControl({ playback }: { playback: Playback }): JSX.Element {
       />
       <input
         type="range"
-        class="volume wide-only"
+        class="volume wide-only lrud-ignore"
         aria-label="Volume"
         max={1}
         step={0.05}

@@ -1,21 +1,34 @@
-import { CircleAlert, Hourglass, Play } from "lucide-preact";
+import { ArrowLeft } from "lucide-preact";
 import type { JSX } from "preact";
-import { useContext, useEffect, useState } from "preact/hooks";
+import { useContext } from "preact/hooks";
 
-import { getFilmPath } from "../../library/fleet_client.js";
-import type { Film } from "../../library/index.js";
-import { formatShare, formatTime } from "../shared/format.js";
 import { usePagedList } from "../shared/paging.js";
-import { SessionContext } from "../shared/resource.js";
+import { SessionContext, useResource } from "../shared/resource.js";
 import { ErrorMessage } from "../shared/shell.js";
-import { describeError, describeFilm } from "./messages.js";
-import { loadResumePosition } from "./resume.js";
-import "./film_list.css";
+import { getMemberName } from "../shared/sign_in.js";
+import { CardGrid } from "./cards.js";
+import { describeError } from "./messages.js";
+import type { FilmItem, Listing } from "./titles.js";
 
-const STATE_ICONS = { ready: Play, indexing: Hourglass, failed: CircleAlert };
+const REFRESH_INTERVAL_MS = 5000;
+const CONTINUED_FILM_COUNT = 8;
+const RECENT_FILM_COUNT = 4;
 
-export function FilmList({ onSelect }: { onSelect: (film: Film) => void }): JSX.Element {
-  const list = usePagedList<{ films: Film[]; total_count: number }>("/v1/films", "Search films", 5000);
+function Shelf({ heading, path }: { heading: string; path: string }): JSX.Element | null {
+  const items = useResource<Listing>(path, REFRESH_INTERVAL_MS).value?.items;
+  return items?.length ? (
+    <section class="shelf" aria-label={heading}>
+      <h2>{heading}</h2>
+      <CardGrid items={items} />
+    </section>
+  ) : null;
+}
+
+export function FilmList(): JSX.Element {
+  const { token } = useContext(SessionContext);
+  const list = usePagedList<Listing>("/v1/titles", "Search films", REFRESH_INTERVAL_MS);
+  const isFirstPage = !list.query && list.offset === 0;
+  const totalCount = list.value?.total_count;
   return (
     <>
       <div class="toolbar">
@@ -23,57 +36,54 @@ export function FilmList({ onSelect }: { onSelect: (film: Film) => void }): JSX.
         {list.searchField}
       </div>
       <ErrorMessage message={describeError(list.error)} />
-      {list.value?.total_count === 0 && (
+      {totalCount === 0 && (
         <p class="panel muted" role="status">
           {list.query ? `No film matches “${list.query}”.` : "No film has been added yet."}
         </p>
       )}
-      <ul class="film-grid">
-        {list.value?.films.map((film) => (
-          <FilmCard key={film.film_id} film={film} onSelect={onSelect} />
-        ))}
-      </ul>
+      {isFirstPage && getMemberName(token) !== "" && (
+        <Shelf heading="Continue watching" path={`/v1/me/continue?limit=${CONTINUED_FILM_COUNT}`} />
+      )}
+      {isFirstPage && (totalCount ?? 0) > 2 * RECENT_FILM_COUNT && (
+        <Shelf heading="Recently added" path={`/v1/titles?order=added&limit=${RECENT_FILM_COUNT}`} />
+      )}
+      <section class="shelf all-titles" aria-label="All titles">
+        <h2>All titles</h2>
+        <CardGrid items={list.value?.items} />
+      </section>
       {list.pager}
     </>
   );
 }
 
-/** An image element cannot send the token, so the poster is fetched. Returns undefined until then, or if there is none. */
-function usePosterUrl(film: Film): string | undefined {
-  const { fleet } = useContext(SessionContext);
-  const [poster, setPoster] = useState<string>();
-  const path = film.state === "ready" ? `${getFilmPath(film.film_id)}/poster` : undefined;
-  useEffect(() => {
-    if (path) {
-      const request = fleet.callApi<Blob>(path, { readBody: (response) => response.blob() });
-      const objectUrl = request.then((image) => URL.createObjectURL(image)).catch(() => undefined);
-      void objectUrl.then(setPoster);
-      return () => void objectUrl.then((url) => url && URL.revokeObjectURL(url));
-    }
-  }, [fleet, path]);
-  return poster;
-}
-
-function FilmCard({ film, onSelect }: { film: Film; onSelect: (film: Film) => void }): JSX.Element {
-  const { token } = useContext(SessionContext);
-  const resumeS = film.state === "ready" ? loadResumePosition(token, film) : 0;
-  const Icon = STATE_ICONS[film.state];
-  const posterUrl = usePosterUrl(film);
+export function EpisodeList({ seriesId, listUrl }: { seriesId: string; listUrl: string }): JSX.Element {
+  type Series = Listing<FilmItem> & { title: string; next_film_id?: string };
+  const list = usePagedList<Series>(`/v1/series/${encodeURIComponent(seriesId)}`, "", REFRESH_INTERVAL_MS);
+  const { title, items = [], next_film_id } = list.value ?? {};
+  const seasons = [...new Set(items.map(({ season }) => season))];
   return (
-    <li>
-      <a class="film-card" href={`#film=${film.film_id}`} onClick={() => onSelect(film)}>
-        <div class="poster" style={{ "--hue": parseInt(film.film_id.slice(0, 4), 16) % 360 }}>
-          {posterUrl && <img class="backdrop" src={posterUrl} alt="" />}
-          {posterUrl && <img src={posterUrl} alt="" />}
-          <Icon size={52} />
-          {film.state === "ready" && <div class="progress" style={{ width: formatShare(resumeS, film.duration_s) }} />}
+    <>
+      <div class="toolbar">
+        <h1 dir="auto">{title}</h1>
+        <div class="button-row">
+          {next_film_id && (
+            <a class="button" href={`#film=${next_film_id}`} data-initial-focus>
+              Play
+            </a>
+          )}
+          <a class="button quiet" href={listUrl}>
+            <ArrowLeft size={16} /> All films
+          </a>
         </div>
-        <h3 dir="auto">{film.title}</h3>
-        <p class="muted">
-          {describeFilm(film)}
-          {resumeS > 0 && ` · Resume at ${formatTime(resumeS)}`}
-        </p>
-      </a>
-    </li>
+      </div>
+      <ErrorMessage message={describeError(list.error)} />
+      {seasons.map((season) => (
+        <section key={season} class="shelf">
+          {typeof season === "number" && <h2>{season === 0 ? "Specials" : `Season ${season}`}</h2>}
+          <CardGrid items={items.filter((item) => item.season === season)} />
+        </section>
+      ))}
+      {list.pager}
+    </>
   );
 }

@@ -1,15 +1,18 @@
 import { ArrowLeft, Tv } from "lucide-preact";
 import type { ComponentChildren, JSX, TargetedMouseEvent } from "preact";
-import { useEffect, useState } from "preact/hooks";
+import { useContext, useEffect, useLayoutEffect, useState } from "preact/hooks";
 
-import { getFilmPath } from "../../library/fleet_client.js";
 import type { Film, ReadyFilm } from "../../library/index.js";
+import { updateFragment } from "../shared/hooks.js";
 import { useResource } from "../shared/resource.js";
 import { ErrorMessage } from "../shared/shell.js";
+import { ChosenFilmContext } from "./cards.js";
 import { LinkDialog } from "./link_dialog.js";
 import { describeError, describeFilm } from "./messages.js";
+import { useNextEpisode } from "./next_episode.js";
 import { SHORTCUTS } from "./shortcuts.js";
 import { Stage } from "./stage.js";
+import { getItemPath, type FilmItem } from "./titles.js";
 import { usePlayback } from "./use_playback.js";
 
 interface FilmPageProps {
@@ -18,25 +21,35 @@ interface FilmPageProps {
   listUrl: string;
 }
 
-export function FilmPage({ listedFilm, ...props }: FilmPageProps & { listedFilm?: Film }): JSX.Element {
+/** The video element outlasts the change to the next episode, so that full screen does too. */
+export function FilmPage({ filmId, listUrl }: FilmPageProps): JSX.Element {
+  const chosen = useContext(ChosenFilmContext);
   const [attemptCount, setAttemptCount] = useState(0);
-  const onRetry = (): void => setAttemptCount(attemptCount + 1);
-  // The film as the list had it when the member chose it saves a round trip.
-  const [film] = useState(listedFilm);
-  return film?.state === "ready" && attemptCount === 0 ? (
-    <ReadyFilmView film={film} listUrl={props.listUrl} onRetry={onRetry} />
+  const setChosenFilm = (film?: FilmItem): void => {
+    chosen.film = film;
+    setAttemptCount((count) => count + 1);
+  };
+  const startEpisode = (episode: FilmItem): void => {
+    chosen.film = episode;
+    updateFragment({ film: episode.film_id });
+  };
+  return chosen.film?.state === "ready" ? (
+    <ReadyFilmView film={chosen.film} listUrl={listUrl} onRetry={() => setChosenFilm()} onNextEpisode={startEpisode} />
   ) : (
-    <FilmView key={attemptCount} {...props} onRetry={onRetry} />
+    <PendingFilmView key={`${filmId}/${attemptCount}`} filmId={filmId} listUrl={listUrl} onReady={setChosenFilm} />
   );
 }
 
-function FilmView({ filmId, listUrl, onRetry }: FilmPageProps & { onRetry: () => void }): JSX.Element {
-  // Polling ends once the film is ready, so a token that expires does not interrupt playback.
-  const { value: film, error } = useResource<Film>(getFilmPath(filmId), 1000, ({ state }) => state === "ready");
-  return film?.state === "ready" ? (
-    <ReadyFilmView film={film} listUrl={listUrl} onRetry={onRetry} />
-  ) : (
-    <FilmHeading film={film} listUrl={listUrl}>
+/** Polling ends once the film is ready, so a token that expires does not interrupt playback. */
+function PendingFilmView({
+  filmId,
+  listUrl,
+  onReady,
+}: FilmPageProps & { onReady: (film: FilmItem) => void }): JSX.Element {
+  const { value: film, error } = useResource<FilmItem>(getItemPath(filmId), 1000, ({ state }) => state === "ready");
+  useLayoutEffect(() => (film?.state === "ready" ? onReady(film) : undefined), [film]);
+  return (
+    <FilmHeading film={film?.state === "ready" ? undefined : film} listUrl={listUrl}>
       <ErrorMessage message={describeError(error)} />
     </FilmHeading>
   );
@@ -60,17 +73,25 @@ function FilmHeading(props: { film?: Film; listUrl: string; children: ComponentC
       <div class="button-row">
         {children}
         <a class="button quiet" href={listUrl}>
-          <ArrowLeft size={16} /> All films
+          <ArrowLeft size={16} /> {listUrl.includes("series=") ? "All episodes" : "All films"}
         </a>
       </div>
     </div>
   );
 }
 
-function ReadyFilmView(props: { film: ReadyFilm; listUrl: string; onRetry: () => void }): JSX.Element {
+interface ReadyFilmProps {
+  film: FilmItem & ReadyFilm;
+  listUrl: string;
+  onRetry: () => void;
+  onNextEpisode: (episode: FilmItem) => void;
+}
+
+function ReadyFilmView(props: ReadyFilmProps): JSX.Element {
   const [video, setVideo] = useState<HTMLVideoElement | null>(null);
   const result = usePlayback(props.film, video);
   const { playback } = result;
+  useNextEpisode(props.film, result, props.onNextEpisode);
   const [linkPositionS, setLinkPositionS] = useState<number>();
   const film = playback?.status.film ?? props.film;
   const showLink = ({ detail, currentTarget }: TargetedMouseEvent<HTMLElement>): void => {
@@ -89,6 +110,11 @@ function ReadyFilmView(props: { film: ReadyFilm; listUrl: string; onRetry: () =>
           <Tv size={16} /> Play on another device
         </button>
       </FilmHeading>
+      {props.film.synopsis && (
+        <p class="synopsis" dir="auto">
+          {props.film.synopsis}
+        </p>
+      )}
       {linkPositionS !== undefined && (
         <LinkDialog
           film={film}

@@ -129,7 +129,12 @@ export function LinkDialog({ film, positionS, tracks, onClose }: LinkDialogProps
   return (
     <dialog ref={dialog} class="panel" aria-labelledby="link-heading" onClose={onClose}>
       <h2 id="link-heading">Play on another device</h2>
-      <select aria-label="Kind of link" value={choice} onChange={(event) => setChoice(event.currentTarget.value)}>
+      <select
+        tabIndex={0}
+        aria-label="Kind of link"
+        value={choice}
+        onChange={(event) => setChoice(event.currentTarget.value)}
+      >
         <option value={OWN_FILE}>Own file: VLC, mpv, Kodi</option>
         <optgroup label="For a TV, an Apple device or a slow connection">
           <option value={ADAPTIVE}>Stream: automatic quality</option>

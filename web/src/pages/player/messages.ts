@@ -2,6 +2,7 @@
 import { rankRenditions, SOURCE_RENDITION } from "../../library/api.js";
 import type { Film, PlayheadError, VideoRendition, WaitStatus } from "../../library/index.js";
 import { formatCount, formatTime } from "../shared/format.js";
+import type { FilmItem } from "./titles.js";
 
 /** After these refusals the host is answering and the work continues, so the status says more. */
 const PROGRESS_CODES = ["stale_generation", "not_planned", "hold_timeout", "encoder_failed"];
@@ -27,6 +28,8 @@ const INDEXING_TEXTS: Partial<Record<string, string>> = {
 const ERROR_TEXTS: Partial<Record<string, string>> = {
   member_revoked: "The club has ended your access. Ask the club if you think this is a mistake.",
   link_revoked: "The club has ended this viewing.",
+  device_removed: "This device has been removed from your devices.",
+  stream_limit: "You are watching on another device.",
   unauthorized: "Your link has expired. Ask the club for a new link.",
   forbidden: "Your link is for another film. Ask the club for a link to this one.",
   not_found: "This film is not in the club's library any more.",
@@ -66,9 +69,9 @@ export function describeError(error?: PlayheadError): string | undefined {
   return error && (ERROR_TEXTS[error.body.reason ?? ""] ?? ERROR_TEXTS[error.code] ?? fallback);
 }
 
-export function describeFilm(film: Film): string {
+export function describeFilm(film: Film & Pick<FilmItem, "release">): string {
   if (film.state === "ready") {
-    return `${formatTime(film.duration_s)} · ${formatResolution(rankRenditions(film)[0])}`;
+    return `${formatTime(film.duration_s)} · ${film.release?.label ?? formatResolution(rankRenditions(film)[0])}`;
   }
   return film.failure
     ? (ERROR_TEXTS[film.failure.error] ?? "This film could not be prepared. Please tell the club.")

@@ -1,6 +1,7 @@
 import {
   changeVolume,
   cycleSubtitles,
+  focusControls,
   seekBy,
   seekNear,
   SKIP_S,
@@ -19,7 +20,13 @@ interface Shortcut {
 }
 
 export const SHORTCUTS: Shortcut[] = [
-  { keyPattern: /^[ k]$/i, keyLabel: "Space", description: "Play or pause", runAction: togglePlayback },
+  {
+    keyPattern: /^([ k]|MediaPlayPause)$/i,
+    keyLabel: "Space",
+    description: "Play or pause",
+    runAction: togglePlayback,
+  },
+  { keyPattern: /^Enter$/, keyLabel: "Enter", description: "Pause and select a control", runAction: focusControls },
   {
     keyPattern: /^Arrow(Left|Right)$/,
     keyLabel: "← →",
@@ -43,13 +50,14 @@ export const SHORTCUTS: Shortcut[] = [
   { keyPattern: /^f$/i, keyLabel: "F", description: "Full screen", runAction: toggleFullscreen },
 ];
 
-/** Leaves the browser's own shortcuts, and the keys that operate the focused control, alone. */
+/** Leaves the browser's own shortcuts, and the keys that operate or leave the focused control, alone. */
 export function handleShortcut(event: KeyboardEvent, playback: Playback): void {
   const target = event.target as Element;
+  const isSeekBarKey = target.matches(".seek-bar input") && !/^Arrow(Up|Down)$/.test(event.key);
   const isControlKey =
     target.closest("dialog") !== null ||
     (event.key === " " && target.matches("button, summary")) ||
-    (event.key.startsWith("Arrow") && target.matches(".volume"));
+    (/^(Arrow|Enter)/.test(event.key) && target !== document.body && !isSeekBarKey);
   const shortcut = SHORTCUTS.find(({ keyPattern }) => keyPattern.test(event.key));
   if (shortcut && !isControlKey && !event.defaultPrevented && !event.ctrlKey && !event.altKey && !event.metaKey) {
     event.preventDefault();

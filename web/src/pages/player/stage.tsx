@@ -35,13 +35,23 @@ interface StageProps extends PlaybackResult {
 /** The video with its controls and notices. */
 export function Stage({ film, playback, failure, hasRendererFailed, onVideo, onRetry }: StageProps): JSX.Element {
   const [isIdle, recordActivity] = useIdleState();
-  useWindowEvent("keydown", (event) => {
+  const isTabbing = useRef(false);
+  const handleKey = (event: KeyboardEvent): void => {
     recordActivity();
-    if (playback) {
+    isTabbing.current ||= event.key === "Tab";
+    if (playback && !failure) {
       handleShortcut(event, playback);
     }
-  });
+  };
+  useWindowEvent("keydown", handleKey, document);
   const areControlsHidden = isIdle && playback?.status.state === "playing";
+  // A focused control stays visible, and a remote control has no key that leaves it.
+  useEffect(() => {
+    const control = document.activeElement;
+    if (areControlsHidden && !isTabbing.current && control?.matches(".controls :not([role=menuitemradio])")) {
+      (control as HTMLElement).blur();
+    }
+  }, [areControlsHidden]);
   useRaisedCues(playback?.video, !areControlsHidden);
   // A tap only reveals the controls, and a click beside an open menu only closes that.
   const isPlainPress = useRef(false);

@@ -4,12 +4,15 @@ import { Player, PlayheadError, type AssRendererFactory, type ReadyFilm } from "
 import { SessionContext } from "../shared/resource.js";
 import { getResumeRange, startPlayback, type Playback } from "./actions.js";
 import { loadResumePosition, loadTrackSelection, saveProgress } from "./resume.js";
+import type { FilmItem } from "./titles.js";
 
 export interface PlaybackResult {
   playback?: Playback;
   failure?: PlayheadError;
   /** Set for a while after the renderer of styled subtitles has failed to load. */
   hasRendererFailed?: boolean;
+  /** How many choices of tracks the fleet has stored. */
+  savedChoiceCount?: number;
 }
 
 const RENDERER_NOTICE_MS = 8000;
@@ -20,8 +23,10 @@ const createAssRenderer: AssRendererFactory = async (...parameters) => {
 };
 
 /** Plays `film` in `video` from where the member left it, and keeps the member's progress. */
-export function usePlayback(film: ReadyFilm, video: HTMLVideoElement | null): PlaybackResult {
-  const { fleet, token } = useContext(SessionContext);
+export function usePlayback(film: FilmItem & ReadyFilm, video: HTMLVideoElement | null): PlaybackResult {
+  const session = useContext(SessionContext);
+  const { fleet, token } = session;
+  const [savedChoiceCount, setSavedChoiceCount] = useState(0);
   const [result, setResult] = useState<PlaybackResult>({});
   const [hasRendererFailed, setRendererFailed] = useState(false);
   const createReportingRenderer: AssRendererFactory = (element, script, signal) =>
@@ -54,7 +59,7 @@ export function usePlayback(film: ReadyFilm, video: HTMLVideoElement | null): Pl
       const status = player.getStatus();
       // An approximate start moves the position back, which must not add up over visits that play nothing.
       const progress = hasPlayed ? status : { ...status, positionS };
-      saveProgress(token, previous, progress);
+      saveProgress(session, previous, progress, () => setSavedChoiceCount((count) => count + 1));
       previous = progress;
       setResult({ playback: { player, status, video }, failure: status.failure });
     };
@@ -64,5 +69,5 @@ export function usePlayback(film: ReadyFilm, video: HTMLVideoElement | null): Pl
     updateResult();
     return () => player.destroy();
   }, [video, film, fleet]);
-  return { ...result, hasRendererFailed };
+  return { ...result, hasRendererFailed, savedChoiceCount };
 }

@@ -1,15 +1,18 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 
-/** Calls the latest `listener` without subscribing again on each render. */
+/** Calls the latest `listener` without subscribing again on each render. Listeners of `document` run before others. */
 export function useWindowEvent<Name extends keyof WindowEventMap>(
   name: Name,
   listener: (event: WindowEventMap[Name]) => void,
+  target: EventTarget = window,
 ): void {
   const latest = useRef(listener);
   latest.current = listener;
   useEffect(() => {
     const subscription = new AbortController();
-    addEventListener(name, (event) => latest.current(event), { signal: subscription.signal });
+    target.addEventListener(name, (event) => latest.current(event as WindowEventMap[Name]), {
+      signal: subscription.signal,
+    });
     return () => subscription.abort();
   }, [name]);
 }

@@ -10,6 +10,7 @@ const SEARCH_DEBOUNCE_MS = 150;
 
 export interface PagedList<Page> extends Resource<Page> {
   query: string;
+  offset: number;
   searchField: JSX.Element;
   pager: JSX.Element | false;
 }
@@ -41,6 +42,7 @@ export function usePagedList<Page extends { total_count: number }>(
   return {
     ...resource,
     query,
+    offset,
     searchField: <SearchField label={searchLabel} query={query} />,
     pager: offset < end && (offset > 0 || end < totalCount) && (
       <nav class="pager" aria-label="Pages">

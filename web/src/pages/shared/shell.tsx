@@ -1,5 +1,7 @@
+import "./polyfills.js";
+
 import { LogOut } from "lucide-preact";
-import type { ComponentChildren, JSX } from "preact";
+import type { ComponentChildren, ComponentType, JSX } from "preact";
 import { useLayoutEffect, useState } from "preact/hooks";
 
 import type { Role } from "../../library/fleet_client.js";
@@ -21,8 +23,17 @@ const SIGN_IN_TEXTS = {
   },
 };
 
+interface ShellProps {
+  role: Role;
+  /** Shown in the header during a session. */
+  navigation?: ComponentChildren;
+  /** Shown below the sign-in form. */
+  otherSignIn?: ComponentType<{ onToken: (token: string) => void }>;
+  children: ComponentChildren;
+}
+
 /** The header, and the sign-in form until there is a session for `children`. */
-export function Shell({ role, children }: { role: Role; children: ComponentChildren }): JSX.Element {
+export function Shell({ role, navigation, otherSignIn: OtherSignIn, children }: ShellProps): JSX.Element {
   const { session, isChecking, rejection, dismissRejection, signIn, signOut } = useSignIn(role);
   useLayoutEffect(guardRepeatedPresses, []);
   const rejectionText = rejection && SIGN_IN_TEXTS[role][rejection];
@@ -34,9 +45,12 @@ export function Shell({ role, children }: { role: Role; children: ComponentChild
           Playhead {role === "admin" && <span class="muted">Operator</span>}
         </a>
         {session && (
-          <button class="quiet" aria-label="Sign out" onClick={signOut}>
-            <LogOut size={16} /> <span>Sign out</span>
-          </button>
+          <div class="button-row">
+            <SessionContext.Provider value={session}>{navigation}</SessionContext.Provider>
+            <button class="quiet" aria-label="Sign out" onClick={signOut}>
+              <LogOut size={16} /> <span>Sign out</span>
+            </button>
+          </div>
         )}
       </header>
       <main>
@@ -57,7 +71,11 @@ export function Shell({ role, children }: { role: Role; children: ComponentChild
             {children}
           </SessionContext.Provider>
         ) : (
-          <SignInForm prompt={SIGN_IN_TEXTS[role].prompt} rejection={rejectionText} onSubmit={signIn} />
+          <>
+            {" "}
+            <SignInForm prompt={SIGN_IN_TEXTS[role].prompt} rejection={rejectionText} onSubmit={signIn} />
+            {OtherSignIn && <OtherSignIn onToken={signIn} />}
+          </>
         )}
       </main>
     </>

@@ -19,7 +19,7 @@ export interface SignIn {
   signOut: () => void;
 }
 
-const SERVER_URL = new URL(".", location.href).href.slice(0, -1);
+export const SERVER_URL = new URL(".", location.href).href.slice(0, -1);
 const SERVER_REFRESH_INTERVAL_MS = 30_000;
 const RETRY_INTERVAL_MS = 1000;
 
