@@ -88,6 +88,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [Switching quality in the player](player-quality-switch.md)
 - [Browsers on an overloaded machine](overloaded-browsers.md)
 - [Presses, pasted links and messages in the pages](page-input.md)
+- [The page on a TV](tv-page.md)
 - [Plain links](plain-links.md)
 - [Adaptive links](adaptive-links.md)
 - [Any host serves any link](link-failover.md)

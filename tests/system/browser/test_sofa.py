@@ -46,14 +46,14 @@ def test_old_tv_pairs_finds_a_film_and_plays_it_with_a_remote_control(host, film
         tv.press_key("Return")
         code = tv.wait_for("document.querySelector('.pairing-code')?.textContent")
         tv.wait_for("document.querySelector('.qr-code').naturalWidth > 0")
-        tv.save_screenshot(tmp_path / "tv-pairing.png")
+        tv.save_screenshot("pairing")
         device = call_as_member(host, token, "POST", "/v1/pairings/approve", json={"code": code})
 
         tv.wait_for("!!document.querySelector('.film-card')")
         tv.move_focus("Down", ".film-card")
         tv.move_focus("Up", "[type=search]")
         tv.move_focus("Down", f"[href='#film={film_id}']")
-        tv.save_screenshot(tmp_path / "tv-films.png")
+        tv.save_screenshot("films")
         tv.press_key("Return")
         tv.wait_for(f"{VIDEO}?.currentTime > 1 && {VIDEO}.getVideoPlaybackQuality().totalVideoFrames > 24")
 
@@ -67,7 +67,7 @@ def test_old_tv_pairs_finds_a_film_and_plays_it_with_a_remote_control(host, film
         start_s = tv.run_script(f"{VIDEO}.currentTime")
         tv.press_key("Right")
         tv.wait_for(f"{VIDEO}.currentTime > {start_s + 4}")
-        tv.save_screenshot(tmp_path / "tv-controls.png")
+        tv.save_screenshot("controls")
         tv.press_key("Return")
         tv.wait_for("getComputedStyle(document.querySelector('.controls')).visibility === 'hidden'")
 

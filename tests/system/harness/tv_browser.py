@@ -57,8 +57,9 @@ class TvBrowser:
             f"{key} led to {self.run_script('document.activeElement.outerHTML')[:200]}, not {selector}"
         )
 
-    def save_screenshot(self, path: Path) -> None:
-        assert self._send_command("screenshot", str(path))
+    def save_screenshot(self, name: str) -> None:
+        directory = os.environ.get("PLAYHEAD_SCREENSHOT_DIR", self.log_path.parent)
+        assert self._send_command("screenshot", f"{directory}/{name}-tv.png")
 
     def close(self) -> None:
         self._process.kill()

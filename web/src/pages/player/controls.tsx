@@ -116,7 +116,7 @@ export function Controls({ playback }: { playback: Playback }): JSX.Element {
   return (
     <div class={dragPositionS === undefined ? "controls" : "controls dragging"} onClick={releaseFocus}>
       <SeekBar playback={playback} dragPositionS={dragPositionS} onDrag={setDragPositionS} />
-      <div class="control-row">
+      <div class="control-row lrud-container">
         <TransportButtons playback={playback} />
         <VolumeControl playback={playback} />
         <span class="time">

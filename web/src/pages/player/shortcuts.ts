@@ -52,7 +52,8 @@ export const SHORTCUTS: Shortcut[] = [
 
 /** Leaves the browser's own shortcuts, and the keys that operate or leave the focused control, alone. */
 export function handleShortcut(event: KeyboardEvent, playback: Playback): void {
-  const target = event.target as Element;
+  // A button of a dialog that has just closed keeps the focus until the next frame.
+  const target = (event.target as Element).closest("dialog:not([open])") ? document.body : (event.target as Element);
   const isSeekBarKey = target.matches(".seek-bar input") && !/^Arrow(Up|Down)$/.test(event.key);
   const isControlKey =
     target.closest("dialog") !== null ||

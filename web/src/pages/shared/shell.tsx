@@ -40,7 +40,7 @@ export function Shell({ role, navigation, otherSignIn: OtherSignIn, children }: 
   return (
     <>
       <header class="masthead">
-        <a class="brand" href="#">
+        <a class="brand lrud-ignore" href="#">
           <img src="assets/logo.svg" alt="" />
           Playhead {role === "admin" && <span class="muted">Operator</span>}
         </a>
@@ -86,7 +86,7 @@ function SignInForm(props: { prompt: string; rejection?: string; onSubmit: (text
   const [text, setText] = useState("");
   const submitText = (event: Event): void => {
     event.preventDefault();
-    props.onSubmit(text.replace(/\s/g, ""));
+    props.onSubmit(text);
   };
   return (
     <form class="sign-in panel" onSubmit={submitText}>

@@ -3,6 +3,7 @@ import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { PlayheadError, sleepFor } from "../../library/api.js";
 import { FleetClient, type Role } from "../../library/fleet_client.js";
 import { updateFragment, useFragment, useWindowEvent } from "./hooks.js";
+import { parsePastedLink } from "./pasted_link.js";
 import type { Session } from "./resource.js";
 
 export type Rejection = "invalid" | "revoked";
@@ -120,8 +121,7 @@ export function useSignIn(role: Role): SignIn {
   }, [session]);
 
   const signIn = (text: string): void => {
-    const parameters = text.includes("#") ? new URLSearchParams(text.slice(text.indexOf("#") + 1)) : [];
-    updateFragment({ token: text, ...Object.fromEntries(parameters) });
+    updateFragment(parsePastedLink(text));
   };
   return {
     session,

@@ -50,7 +50,7 @@ export async function watchSeries(driver, { viewer_token, episode_ids, duration_
   assert.deepEqual(await page.$$eval(".film-card", listFilmIds), episode_ids);
   await driver.saveScreenshot("episodes");
 
-  await driver.press("a::-p-text(Play)");
+  await driver.press("main a::-p-text(Play)");
   await driver.selectMenuItem("Audio", "French");
   await driver.selectMenuItem("Subtitles", "English");
   await driver.pressControl("Full screen");
