@@ -1,0 +1,1 @@
+playhead_add_test(scale playhead_migration playhead_fleet)
