@@ -240,7 +240,16 @@ std::size_t HostDirectory::count_held_copies(std::string_view key, std::size_t c
 }
 
 bool HostDirectory::is_likely_owner(const FilmId& film) const {
-  return std::ranges::count(rank_registered_hosts(film.value, likely_owner_count), rpc_.get_local_host()) > 0;
+  const auto is_registered = [this](const HostInfo& host) { return !is_held(host.id); };
+  return !active_hosts_.is_outranked(film.value, rpc_.get_local_host(), likely_owner_count, is_registered) &&
+         std::ranges::count(rank_registered_hosts(film.value, likely_owner_count), rpc_.get_local_host()) > 0;
+}
+
+bool HostDirectory::may_be_owner(const FilmId& film) const {
+  // A healthy host with this host's profile is a candidate for every film for which this one is.
+  return !active_hosts_.is_outranked(film.value, rpc_.get_local_host(), 1, [this](const HostInfo& host) {
+    return host.profile == get_local_host().profile && !host.is_impaired() && is_usable(host);
+  });
 }
 
 std::vector<HostId> HostDirectory::find_replica_hosts(const SegmentShard& shard) const {

@@ -107,6 +107,8 @@ class HostDirectory : public Membership {
   std::size_t count_held_copies(std::string_view key, std::size_t copy_count) const;
   bool are_labels_applied() const { return active_hosts_.are_labels_applied(); }
   bool is_likely_owner(const FilmId& film) const;
+  /// If it is false, find_film_owner() is another host. For most films it costs a few scores, in a fleet of any size.
+  bool may_be_owner(const FilmId& film) const;
   /// Passes over the hosts that fail their self-check, while there are others. It leaves out a held replica host
   /// without replacing it, unless both are held.
   std::vector<HostId> find_replica_hosts(const SegmentShard& shard) const;

@@ -34,6 +34,12 @@ class HostPlacement {
   /// possible. The first host stays first.
   std::vector<HostId> spread_hosts(std::string_view key, std::vector<HostId> hosts) const;
 
+  /// See RendezvousHash::is_outranked().
+  bool is_outranked(std::string_view key, const HostId& host, std::size_t count,
+                    const HostPredicate& is_eligible) const {
+    return rendezvous_.is_outranked(key, host, count, [&](std::size_t index) { return is_eligible(hosts_[index]); });
+  }
+
   bool are_labels_applied() const { return !groups_.empty(); }
 
  private:

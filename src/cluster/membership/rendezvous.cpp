@@ -35,6 +35,18 @@ std::vector<HostId> RendezvousHash::rank_hosts(std::string_view key, std::size_t
   return ranking;
 }
 
+bool RendezvousHash::is_outranked(std::string_view key, const HostId& host, std::size_t count,
+                                  const std::function<bool(std::size_t)>& is_eligible) const {
+  const std::uint64_t key_hash = hash_rendezvous_key(key);
+  const std::uint64_t host_score = compute_rendezvous_score(key_hash, compute_checksum(host.value));
+  for (std::size_t index = 0; index < host_hashes_.size() && count > 0; ++index) {
+    if (compute_rendezvous_score(key_hash, host_hashes_[index]) > host_score && is_eligible(index)) {
+      --count;
+    }
+  }
+  return count == 0;
+}
+
 SegmentRange SegmentShard::get_range() const {
   const SegmentIndex first(number * segment_count);
   return {number == 0 ? init_segment_index : first, first + segment_count};

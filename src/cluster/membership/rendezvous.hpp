@@ -25,6 +25,10 @@ class RendezvousHash {
   /// costs two multiplications and no call of `is_eligible`.
   std::vector<HostId> rank_hosts(std::string_view key, std::size_t count,
                                  const std::function<bool(std::size_t)>& is_eligible = {}) const;
+  /// Returns whether `count` hosts that `is_eligible` accepts rank before `host`. It stops when it has found them, so
+  /// over many keys its mean cost grows with the logarithm of the number of hosts.
+  bool is_outranked(std::string_view key, const HostId& host, std::size_t count,
+                    const std::function<bool(std::size_t)>& is_eligible) const;
 
  private:
   std::vector<HostId> hosts_;
