@@ -56,15 +56,13 @@ struct SourceChoice {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceChoice, file_index, appended_file_indexes, size, tag,
                                                 omitted_file_indexes)
 
-/// A film as its readers see it. It is derived from the film's FilmEntry.
-struct FilmRecord {
+/// What every host keeps in memory of every film. It is derived from the film's FilmEntry.
+struct FilmSummary {
   FilmId id;
   std::string title;
   FilmState state = FilmState::indexing;
   /// Only hosts with this profile index and encode the film.
   ProfileId profile;
-  /// Set in state `ready`.
-  FilmInfo info;
   /// In state `failed`, the cause as Error::to_json().
   Json failure;
   /// An operator has set `title`, so indexing keeps it.
@@ -115,6 +113,9 @@ struct FilmRecord {
   /// Not stored. A command raises its count, so that it counts as a change even if it sets the current value.
   int title_command_count = 0;
   int keep_command_count = 0;
+  /// Not stored, but derived from FilmRecord::info. The checksum is 0 if `source` is set.
+  double duration_s = 0;
+  std::uint64_t info_checksum = 0;
 
   bool is_new() const { return is_file_undecided || is_source_undecided; }
   std::string get_source_tag() const { return source ? source->tag : ""; }
@@ -151,6 +152,12 @@ struct FilmRecord {
     return true;
   }
 };
+
+/// A film as its readers see it. `info` is most of its size, so hosts keep only the records that are in use.
+struct FilmRecord : FilmSummary {
+  /// Set in state `ready`.
+  FilmInfo info;
+};
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FilmRecord, id, title, state, profile, info, failure, has_custom_title,
                                                 is_file_undecided, preparation, prepared_renditions, keep, was_kept,
                                                 was_stalled, kept_optional_files, has_abandoned_optional_files, source,
@@ -160,7 +167,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FilmRecord, id, title, state, pr
                                                 poster_digest, upload_digest)
 
 struct TitleOrder {
-  bool operator()(const std::shared_ptr<const FilmRecord>& left, const std::shared_ptr<const FilmRecord>& right) const {
+  bool operator()(const std::shared_ptr<const FilmSummary>& left,
+                  const std::shared_ptr<const FilmSummary>& right) const {
     const std::weak_ordering order = compare_titles(left->title, right->title);
     return std::is_neq(order) ? std::is_lt(order) : left->id < right->id;
   }
@@ -187,22 +195,25 @@ struct RemovalOptions {
 /// durable and visible in that replica, or throw ErrorCode::catalogue_unavailable or ErrorCode::disk_full.
 class Catalogue {
  public:
-  using Films = std::map<FilmId, std::shared_ptr<const FilmRecord>>;
-  using FilmsByTitle = std::set<std::shared_ptr<const FilmRecord>, TitleOrder>;
+  using Films = std::map<FilmId, std::shared_ptr<const FilmSummary>>;
+  using FilmsByTitle = std::set<std::shared_ptr<const FilmSummary>, TitleOrder>;
 
   virtual ~Catalogue() = default;
 
   virtual const Films& get_films() const = 0;
   virtual const FilmsByTitle& get_films_by_title() const = 0;
   /// Returns null if the replica lacks the film.
-  std::shared_ptr<const FilmRecord> find_film(const FilmId& film) const {
+  std::shared_ptr<const FilmSummary> find_summary(const FilmId& film) const {
     const auto found = get_films().find(film);
     return found == get_films().end() ? nullptr : found->second;
   }
+  /// The same with FilmRecord::info. It parses the film's entry unless the record is in use, so a loop over many films
+  /// must not call it. While the caller holds the result, it returns the same pointer until the film changes.
+  virtual std::shared_ptr<const FilmRecord> find_film(const FilmId& film) const = 0;
   /// Throws the retryable ErrorCode::not_owner unless the replica has the film with the source that `tag` names. Call
   /// it after reading source bytes by the film's id.
   void require_source_tag(const FilmId& film, const std::string& tag) const {
-    if (const auto record = find_film(film); !record || record->is_new() || record->get_source_tag() != tag) {
+    if (const auto record = find_summary(film); !record || record->is_new() || record->get_source_tag() != tag) {
       throw Error(ErrorCode::not_owner, fmt::format("film {} has another source in this host's catalogue", film));
     }
   }

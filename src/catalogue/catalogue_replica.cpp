@@ -12,16 +12,16 @@ namespace {
 constexpr std::string_view fleet_id_name = ".fleet";
 constexpr std::string_view single_host_prefix = "single-host/";
 constexpr int imports_per_iteration = 100;
+constexpr std::size_t cached_film_count = 256;
+constexpr Duration cache_lifetime = 10s;
 
 std::string get_former_fleet_file_name(const std::string& fleet_id) {
   return fmt::format("catalogue/former-fleet-{:016x}", compute_checksum(fleet_id));
 }
 
-FilmEntry parse_entry(std::string_view value) { return Json::parse(value).get<FilmEntry>(); }
-
 /// Returns whether a host that restarted with `previous` would serve a removed film, or evict protected segments. An
 /// import makes no such change.
-bool is_urgent_change(const FilmRecord& previous, const FilmRecord* next) {
+bool is_urgent_change(const FilmSummary& previous, const FilmSummary* next) {
   return next == nullptr || previous.keep != next->keep || previous.prepared_renditions != next->prepared_renditions ||
          (next->removal_version != 0 && previous.state != next->state) ||
          (previous.state == FilmState::ready &&
@@ -34,14 +34,14 @@ std::string generate_single_host_fleet_id() {
   return fmt::format("{}{}", single_host_prefix, encode_hex(generate_random_bytes(8)));
 }
 
-bool has_same_source(const FilmRecord& previous, const FilmRecord& next) {
+bool has_same_source(const FilmSummary& previous, const FilmSummary& next) {
   if (previous.source && next.source) {
     return previous.source == next.source;
   }
   // The record of a film that release 0.3.0 or an earlier one has indexed does not name its files.
   if (previous.state == FilmState::ready && next.state == FilmState::ready) {
     return previous.get_source_tag() == next.get_source_tag() &&
-           (previous.profile != next.profile || Json(previous.info) == Json(next.info));
+           (previous.profile != next.profile || previous.info_checksum == next.info_checksum);
   }
   return previous.addition_version == next.addition_version && (previous.is_new() || !next.is_new());
 }
@@ -51,13 +51,14 @@ CatalogueReplica::CatalogueReplica(const ReplicationContext& context, Hooks hook
       etcd_(context.etcd),
       files_(context.files),
       hooks_(std::move(hooks)),
-      map_(context, film_map_name, catalogue_topic, *this, "restore an export or add the missing films again") {
+      map_(context, film_map_name, catalogue_topic, *this, "restore an export or add the missing films again"),
+      parsed_entries_(cached_film_count) {
   // A crash during an import leaves entries of two fleets.
   std::set<std::string> fleet_ids;
   for (const std::string& key : map_.list_keys()) {
-    const FilmEntry entry = parse_entry(*map_.find_value(key));
-    fleet_ids.insert(entry.fleet_id);
-    update_record(FilmId(key), entry);
+    const SharedEntryFacts facts = get_facts(key);
+    fleet_ids.insert(facts.get().fleet_id);
+    update_summary(FilmId(key), facts);
   }
   for (const std::string& fleet_id : fleet_ids) {
     if (fleet_id.starts_with(single_host_prefix) == (etcd_ == nullptr) || (etcd_ != nullptr && fleet_id_.empty())) {
@@ -71,9 +72,51 @@ CatalogueReplica::CatalogueReplica(const ReplicationContext& context, Hooks hook
   has_foreign_entries_ = fleet_ids.size() > fleet_ids.count(fleet_id_);
 }
 
-std::shared_ptr<const FilmRecord> CatalogueReplica::find_film(const FilmId& film) const {
+SharedEntryFacts CatalogueReplica::get_facts(const std::string& key) const {
+  return SharedEntryFacts(EntryFacts::Key(key, map_.get_copy().find_item(key)->value));
+}
+
+const Catalogue::FilmsByTitle& CatalogueReplica::get_films_by_title() const {
+  if (const auto summaries = std::views::values(films_); !films_by_title_) {
+    films_by_title_.emplace(summaries.begin(), summaries.end());
+  }
+  return *films_by_title_;
+}
+
+std::shared_ptr<const FilmSummary> CatalogueReplica::find_summary(const FilmId& film) const {
   const auto found = films_.find(film);
   return found == films_.end() ? nullptr : found->second;
+}
+
+std::shared_ptr<const FilmRecord> CatalogueReplica::find_film(const FilmId& film) const {
+  if (const auto found = records_.find(film); found != records_.end()) {
+    return found->second;
+  }
+  if (!films_.contains(film)) {
+    return nullptr;
+  }
+  // Like the summary, it is not imported before the stored entry is.
+  std::shared_ptr<const FilmRecord> record = derive_record(film, parse_entry(*map_.find_value(film.value)));
+  records_.emplace(film, record);
+  trim_caches();
+  return record;
+}
+
+void CatalogueReplica::trim_caches() const {
+  const auto drop_unused_records = [this] {
+    std::erase_if(records_, [](const auto& entry) { return entry.second.use_count() == 1; });
+    held_record_count_ = records_.size();
+  };
+  if (records_.size() > 2 * held_record_count_ + cached_film_count) {
+    drop_unused_records();
+  }
+  if (!trim_timer_) {
+    trim_timer_ = loop_.schedule(loop_.now() + cache_lifetime, [this, drop_unused_records] {
+      drop_unused_records();
+      parsed_entries_.erase_if([](const FilmId&) { return true; });
+      trim_timer_ = {};
+    });
+  }
 }
 
 std::shared_ptr<const FilmEntry> CatalogueReplica::read_entry(const FilmId& film) const {
@@ -85,8 +128,8 @@ std::shared_ptr<const FilmEntry> CatalogueReplica::read_entry(const FilmId& film
     return *parsed;
   }
   const auto entry = std::make_shared<const FilmEntry>(import_entry(parse_entry(*value), fleet_id_));
-  parsed_entries_.erase(film);
   parsed_entries_.insert(film, entry, 1);
+  trim_caches();
   return entry;
 }
 
@@ -121,14 +164,14 @@ Task<> CatalogueReplica::import_entries() {
   while (std::exchange(has_foreign_entries_, false)) {
     std::map<std::string, ShardedMap::Shard> entries_by_fleet;
     for (const auto& [key, item] : std::views::join(map_.get_copy().get_shards())) {
-      entries_by_fleet[parse_entry(item.value).fleet_id][key] = item;
+      entries_by_fleet[get_facts(key).get().fleet_id][key] = item;
     }
     entries_by_fleet[fleet_id_].clear();
     for (auto& [fleet_id, entries] : entries_by_fleet) {
       co_await exchange_former_entries(fleet_id, entries);
     }
     for (const auto& [key, item] : std::views::join(std::views::values(entries_by_fleet))) {
-      map_.merge_value(key, dump_json(import_entry(parse_entry(item.value), fleet_id_)));
+      map_.merge_value(key, dump_json(import_entry(parse_entry(item.value.get()), fleet_id_)));
       if (++import_count % imports_per_iteration == 0) {
         co_await loop_.sleep_for(1ms);
       }
@@ -164,46 +207,44 @@ std::optional<std::string> CatalogueReplica::join_values(const std::string& key,
   if (key == fleet_id_name) {
     return std::nullopt;
   }
-  FilmEntry entry = parse_entry(received);
-  if (fleet_id_.empty() && !entry.fleet_id.starts_with(single_host_prefix)) {
-    fleet_id_ = entry.fleet_id;
+  const EntryFacts& facts = received_facts_.emplace(EntryFacts::Key(key, SharedText(received)));
+  if (fleet_id_.empty() && !facts.fleet_id.starts_with(single_host_prefix)) {
+    fleet_id_ = facts.fleet_id;
   }
   // One of the two hosts has yet to read the id from etcd, and will import its entries then.
-  if (entry.fleet_id != fleet_id_) {
+  if (facts.fleet_id != fleet_id_) {
     request_fleet_id_check();
     return std::nullopt;
   }
-  for (const auto& [id, addition] : entry.additions) {
-    // It throws if a member has the wrong type.
-    derive_record(FilmId(key), addition);
+  if (current == nullptr) {
+    return facts.is_canonical ? std::string(received) : dump_json(parse_entry(received));
   }
-  if (current != nullptr) {
-    entry = join_entries(std::move(entry), import_entry(parse_entry(*current), fleet_id_));
-  }
-  return dump_json(entry);
+  return dump_json(join_entries(parse_entry(received), import_entry(parse_entry(*current), fleet_id_)));
 }
 
 void CatalogueReplica::handle_change(const std::string& key) {
   const FilmId film(key);
-  const std::shared_ptr<const FilmRecord> previous = find_film(film);
+  const std::shared_ptr<const FilmSummary> previous = find_summary(film);
   const bool was_removed = is_removed(film);
   parsed_entries_.erase(film);
-  update_record(film, *read_entry(film));
-  const std::shared_ptr<const FilmRecord> next = find_film(film);
-  if (etcd_ != nullptr && (previous ? is_urgent_change(*previous, next.get()) : was_removed)) {
+  records_.erase(film);
+  update_summary(film, get_facts(key));
+  if (etcd_ != nullptr && (previous ? is_urgent_change(*previous, find_summary(film).get()) : was_removed)) {
     map_.get_copy().save_item_soon(key);
   }
   callbacks_.notify(film);
 }
 
-void CatalogueReplica::update_record(const FilmId& film, const FilmEntry& entry) {
+void CatalogueReplica::update_summary(const FilmId& film, const SharedEntryFacts& facts) {
   static auto& film_gauge = get_gauge("playhead_catalogue_films", "Films in this host's copy of the catalogue.");
-  clock_.observe(entry.get_latest_timestamp());
-  const std::shared_ptr<const FilmRecord> previous = find_film(film);
-  const std::shared_ptr<const FilmRecord> next = derive_record(film, entry);
+  clock_.observe(facts.get().latest_timestamp);
+  const std::shared_ptr<const FilmSummary> previous = find_summary(film);
+  const std::optional<FilmSummary>& next = facts.get().summary;
   if (previous) {
     films_.erase(film);
-    films_by_title_.erase(previous);
+  }
+  if (previous && films_by_title_) {
+    films_by_title_->erase(previous);
   }
   if (previous && next && !has_same_source(*previous, *next)) {
     // Subscribers drop their state of the previous film, whether or not this host has seen its removal.
@@ -211,8 +252,11 @@ void CatalogueReplica::update_record(const FilmId& film, const FilmEntry& entry)
     replacement_callbacks_.notify(*previous, *next);
   }
   if (next) {
-    films_[film] = next;
-    films_by_title_.insert(next);
+    const std::shared_ptr<const FilmSummary> summary(std::make_shared<SharedEntryFacts>(facts), &*next);
+    films_[film] = summary;
+    if (films_by_title_) {
+      films_by_title_->insert(summary);
+    }
     removed_films_.erase(film);
   } else {
     removed_films_.insert(film);

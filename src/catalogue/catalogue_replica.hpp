@@ -1,6 +1,7 @@
 #pragma once
 
 #include "catalogue/entry_commands.hpp"
+#include "catalogue/entry_facts.hpp"
 #include "cluster/replicated_map.hpp"
 #include "core/lru_cache.hpp"
 
@@ -31,7 +32,8 @@ class CatalogueReplica : private ReplicatedMap::Mediator {
 
   ReplicatedMap& get_map() { return map_; }
   const Catalogue::Films& get_films() const { return films_; }
-  const Catalogue::FilmsByTitle& get_films_by_title() const { return films_by_title_; }
+  const Catalogue::FilmsByTitle& get_films_by_title() const;
+  std::shared_ptr<const FilmSummary> find_summary(const FilmId& film) const;
   std::shared_ptr<const FilmRecord> find_film(const FilmId& film) const;
   /// The films that have an entry and no record.
   const std::set<FilmId>& get_removed_films() const { return removed_films_; }
@@ -47,7 +49,7 @@ class CatalogueReplica : private ReplicatedMap::Mediator {
     return callbacks_.subscribe(std::move(on_change));
   }
   /// Calls `on_replacement` with the previous and the next record when a film with another source takes over an id.
-  Subscription subscribe_replacements(std::function<void(const FilmRecord&, const FilmRecord&)> on_replacement) {
+  Subscription subscribe_replacements(std::function<void(const FilmSummary&, const FilmSummary&)> on_replacement) {
     return replacement_callbacks_.subscribe(std::move(on_replacement));
   }
 
@@ -63,7 +65,10 @@ class CatalogueReplica : private ReplicatedMap::Mediator {
   Task<KeyRevisions> prepare_write(std::string key) override;
   Task<> prepare_write_back(std::string key) override { return hooks_.prepare_write_back(FilmId(std::move(key))); }
 
-  void update_record(const FilmId& film, const FilmEntry& entry);
+  SharedEntryFacts get_facts(const std::string& key) const;
+  void update_summary(const FilmId& film, const SharedEntryFacts& facts);
+  /// Drops the records that nobody else holds, at once if there are many, and the parsed entries after a while.
+  void trim_caches() const;
   void request_fleet_id_check();
   Task<> import_entries();
   /// Saves the `entries` of a fleet that this host is leaving, or if there are none, loads those that it has saved. An
@@ -83,15 +88,22 @@ class CatalogueReplica : private ReplicatedMap::Mediator {
   Semaphore import_mutex_{loop_, 1};
   HybridClock clock_;
   /// A parsed entry takes about ten times the memory of its text, so only those in recent use are kept.
-  mutable LruCache<FilmId, std::shared_ptr<const FilmEntry>> parsed_entries_{256};
+  mutable LruCache<FilmId, std::shared_ptr<const FilmEntry>> parsed_entries_;
   Catalogue::Films films_;
-  Catalogue::FilmsByTitle films_by_title_;
+  /// The records in use, and a few recent ones.
+  mutable std::map<FilmId, std::shared_ptr<const FilmRecord>> records_;
+  mutable std::size_t held_record_count_ = 0;
+  mutable Subscription trim_timer_;
+  /// Those of the latest received value, which handle_change() usually needs next.
+  std::optional<SharedEntryFacts> received_facts_;
+  /// Built for the first listing.
+  mutable std::optional<Catalogue::FilmsByTitle> films_by_title_;
   std::set<FilmId> removed_films_;
   CallbackList<const FilmId&> callbacks_;
-  CallbackList<const FilmRecord&, const FilmRecord&> replacement_callbacks_;
+  CallbackList<const FilmSummary&, const FilmSummary&> replacement_callbacks_;
 };
 
 /// Returns whether all that has been derived from the film of `previous` is valid for that of `next`.
-bool has_same_source(const FilmRecord& previous, const FilmRecord& next);
+bool has_same_source(const FilmSummary& previous, const FilmSummary& next);
 
 }  // namespace playhead

@@ -33,6 +33,14 @@ const MemberNames index_members{"state",
                                 "index_corrections",
                                 "scanned_profile"};
 
+void erase_default_members(Json& object, const Json& defaults) {
+  for (const auto& [name, value] : defaults.items()) {
+    if (object.at(name) == value) {
+      object.erase(name);
+    }
+  }
+}
+
 /// Leaves out the members that have their default value.
 Json select_members(const Json& record, const MemberNames& names) {
   static const Json defaults = FilmRecord();
@@ -41,6 +49,16 @@ Json select_members(const Json& record, const MemberNames& names) {
     if (record.at(name) != defaults.at(name)) {
       members[name] = record.at(name);
     }
+  }
+  if (members.contains("info")) {
+    // Two thirds of an entry would be the default members of its renditions.
+    static const Json rendition_defaults = Rendition();
+    for (const char* name : {"renditions", "alternate_audio"}) {
+      for (Json& rendition : members["info"][name]) {
+        erase_default_members(rendition, rendition_defaults);
+      }
+    }
+    erase_default_members(members["info"], defaults.at("info"));
   }
   return members;
 }
@@ -119,6 +137,8 @@ FilmRecord derive_record(const FilmId& film, const Addition& addition) {
   auto record = members.get<FilmRecord>();
   if (index.contains("info")) {
     index.at("info").get_to(record.info);
+    record.duration_s = record.info.timeline.get_duration_s();
+    record.info_checksum = record.source ? 0 : compute_checksum(dump_json(record.info));
   }
   record.id = film;
   record.addition_version = addition.added_at;

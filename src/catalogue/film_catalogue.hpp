@@ -45,6 +45,7 @@ class FilmCatalogue : public Catalogue {
 
   const Films& get_films() const override { return replica_.get_films(); }
   const FilmsByTitle& get_films_by_title() const override { return replica_.get_films_by_title(); }
+  std::shared_ptr<const FilmRecord> find_film(const FilmId& film) const override { return replica_.find_film(film); }
   std::vector<FilmId> list_removed_films() const override;
   std::shared_ptr<const FilmEntry> find_entry(const FilmId& film) const override;
   Task<std::shared_ptr<const FilmRecord>> fetch_film(FilmId film) override;

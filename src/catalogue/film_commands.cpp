@@ -204,7 +204,7 @@ Task<> FilmCatalogue::remove_film(FilmId film, RemovalOptions options) {
     }
     co_return dump_json(edit.entry) != previous;
   };
-  const std::shared_ptr<const FilmRecord> record = find_film(film);
+  const std::shared_ptr<const FilmSummary> record = find_summary(film);
   Subscription lock;
   if (context_.etcd == nullptr) {
     lock = co_await reserve_mutex_.acquire();

@@ -5,7 +5,7 @@
 namespace playhead {
 
 /// Returns the film's stored metadata, or else what its title states.
-inline FilmMetadata get_film_metadata(const FilmRecord& film) {
+inline FilmMetadata get_film_metadata(const FilmSummary& film) {
   return film.metadata ? *film.metadata : parse_title_metadata(film.title);
 }
 

@@ -209,7 +209,7 @@ Task<> FilmTorrents::check_film(FilmId film) {
   const auto stored = store_.get_stored_torrents().find(film);
   const bool is_stored = stored != store_.get_stored_torrents().end();
   const bool is_likely_owner = has_etcd_ && hosts_.is_likely_owner(film);
-  if (!replica_.find_film(film) || (!is_stored && !is_likely_owner)) {
+  if (!replica_.find_summary(film) || (!is_stored && !is_likely_owner)) {
     co_return;
   }
   const auto entry = replica_.read_entry(film);
@@ -230,7 +230,7 @@ Task<std::map<HostId, std::vector<FilmId>>> FilmTorrents::collect_offers() {
   auto previous_offers = std::exchange(offers_, {});
   for (int count = 0; const FilmId& film : std::vector(stored_films.begin(), stored_films.end())) {
     for (const HostId& host : hosts_.rank_storage_hosts(film.value, HostDirectory::likely_owner_count)) {
-      if (!hosts_.is_local(host) && hosts_.get_hosts().contains(host) && replica_.find_film(film)) {
+      if (!hosts_.is_local(host) && hosts_.get_hosts().contains(host) && replica_.find_summary(film)) {
         const std::int64_t incarnation = offers_[film][host] = hosts_.get_incarnation(host);
         if (!previous_offers[film].contains(host) || previous_offers[film][host] != incarnation) {
           films_by_host[host].push_back(film);

@@ -65,7 +65,7 @@ std::vector<Revocation> ReplicatedRevocations::list_member_revocations() const {
   std::vector<Revocation> members;
   for (const ShardedMap::Shard& shard : map_.get_copy().get_shards()) {
     for (auto item = shard.lower_bound(Revocation::make_member_key("")); item != shard.end(); ++item) {
-      members.push_back(parse_revocation(item->second.value));
+      members.push_back(parse_revocation(item->second.value.get()));
     }
   }
   return members;

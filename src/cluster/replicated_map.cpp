@@ -73,7 +73,7 @@ ReplicatedMap::ReplicatedMap(const ReplicationContext& context, const std::strin
 
 const std::string* ReplicatedMap::find_value(std::string_view key) const {
   const ShardedMap::Item* item = copy_.find_item(key);
-  return item == nullptr ? nullptr : &item->value;
+  return item == nullptr ? nullptr : &item->value.get();
 }
 
 std::vector<std::string> ReplicatedMap::list_keys() const {
@@ -100,7 +100,7 @@ std::optional<std::string> ReplicatedMap::try_join(const std::string& key, const
 void ReplicatedMap::store_value(const std::string& key, std::string value, bool is_published) {
   const std::string* current = find_value(key);
   const bool is_changed = current == nullptr || *current != value;
-  copy_.set_item(key, {std::move(value), is_published});
+  copy_.set_item(key, {SharedText(std::move(value)), is_published});
   if (is_published || !mediator_.should_publish(key)) {
     unpublished_keys_.erase(key);
   } else if (etcd_ != nullptr && unpublished_keys_.insert(key).second) {
@@ -163,7 +163,7 @@ Task<bool> ReplicatedMap::modify_value(std::string key, Planner plan) {
     const Subscription lock = co_await write_mutex_.acquire();
     const std::optional<Change> change = co_await plan();
     if (change) {
-      co_await copy_.commit_item(key, {change->value}, [&] { merge_value(key, change->value); });
+      co_await copy_.commit_item(key, {SharedText(change->value)}, [&] { merge_value(key, change->value); });
     }
     co_return change.has_value();
   }
@@ -271,7 +271,7 @@ Task<> ReplicatedMap::copy_shards(HostId peer, ShardedMap::Digests digests, std:
       const Bytes shard = co_await rpc_.call(peer, ReadShardMethod{read_method_name_.c_str()}, index,
                                              {shard_timeout, stop, TrafficClass::bulk});
       for (const auto& [key, item] : ShardedMap::decode_shard(shard.view())) {
-        merge_value(key, item.value);
+        merge_value(key, item.value.get());
       }
     }
   }

@@ -15,8 +15,8 @@ constexpr Duration save_delay_per_shard = 1s;
 constexpr Duration save_delay_per_byte = 20us;
 constexpr Duration save_burst_duration = 16s;
 
-std::uint64_t compute_digest(std::string_view key, std::string_view value) {
-  return compute_checksum(value, compute_checksum(key));
+std::uint64_t compute_digest(std::string_view key, const SharedText& value) {
+  return compute_checksum(value.get(), compute_checksum(key));
 }
 
 }  // namespace
@@ -28,7 +28,7 @@ std::string ShardedMap::get_shard_name(std::string_view name, std::size_t shard_
 Bytes ShardedMap::encode_shard(const Shard& shard) {
   std::string content(shard_header);
   for (const auto& [key, item] : shard) {
-    fmt::format_to(std::back_inserter(content), "{:d}{}\t{}\n", item.is_published, key, item.value);
+    fmt::format_to(std::back_inserter(content), "{:d}{}\t{}\n", item.is_published, key, item.value.get());
   }
   return Bytes(std::move(content));
 }
@@ -45,7 +45,7 @@ ShardedMap::Shard ShardedMap::decode_shard(std::string_view content) {
       throw Error(ErrorCode::malformed_message, "a shard of the catalogue ends inside a line");
     }
     shard[std::string(content.substr(1, separator - 1))] = {
-        std::string(content.substr(separator + 1, end - separator - 1)), content.front() == '1'};
+        SharedText(content.substr(separator + 1, end - separator - 1)), content.front() == '1'};
     content.remove_prefix(end + 1);
   }
   return shard;
@@ -93,7 +93,7 @@ const ShardedMap::Item* ShardedMap::find_item(std::string_view key) const {
 void ShardedMap::set_item(const std::string& key, Item item) {
   const std::size_t shard_index = get_shard_index(key);
   const auto [stored, is_new] = shards_[shard_index].try_emplace(key);
-  if (stored->second != item) {
+  if (is_new || stored->second != item) {
     digests_[shard_index] ^= compute_digest(key, item.value) ^ (is_new ? 0 : compute_digest(key, stored->second.value));
     stored->second = std::move(item);
     dirty_shards_.insert(shard_index);
@@ -201,7 +201,7 @@ Task<> ShardedMap::save_changes() {
         co_await save_shard(shard_index);
         next_save_time_ = std::max(next_save_time_, loop_.now() - save_burst_duration) + save_delay_per_shard;
         for (const Item& item : std::views::values(shards_[shard_index])) {
-          next_save_time_ += save_delay_per_byte * std::ssize(item.value);
+          next_save_time_ += save_delay_per_byte * std::ssize(item.value.get());
         }
         if (flush_count_ == 0) {
           co_await flush_requested_.wait(next_save_time_);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/etcd/topic.hpp"
+#include "cluster/shared_text.hpp"
 #include "cluster/state_files.hpp"
 #include "core/future.hpp"
 #include "core/semaphore.hpp"
@@ -15,7 +16,7 @@ namespace playhead {
 class ShardedMap {
  public:
   struct Item {
-    std::string value;
+    SharedText value;
     /// etcd has been seen to hold `value` or a later state.
     bool is_published = false;
 

@@ -48,7 +48,7 @@ std::vector<HostId> rank_profile_hosts(const Membership& membership, const Profi
   return rank_healthy_hosts(membership, &profile, key, count);
 }
 
-HostId find_film_owner(const Membership& membership, const FilmRecord& film) {
+HostId find_film_owner(const Membership& membership, const FilmSummary& film) {
   const std::vector<HostId> hosts = rank_profile_hosts(membership, film.profile, film.id.value, 1);
   return hosts.empty() ? rank_healthy_hosts(membership, nullptr, film.id.value, 1).front() : hosts.front();
 }

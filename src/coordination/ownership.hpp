@@ -21,7 +21,7 @@ std::vector<HostId> rank_profile_hosts(const Membership& membership, const Profi
 
 /// Returns the host that indexes and plans the film and holds its swarm session. It has the film's profile if a
 /// reachable host does.
-HostId find_film_owner(const Membership& membership, const FilmRecord& film);
+HostId find_film_owner(const Membership& membership, const FilmSummary& film);
 
 /// Returns whether `host` is draining or unhealthy, and another one can take its work.
 bool is_host_leaving(const Membership& membership, const HostId& host);

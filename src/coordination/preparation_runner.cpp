@@ -57,7 +57,7 @@ bool PreparationRunner::is_stalled(const Progress& progress) const {
 }
 
 void PreparationRunner::handle_film_change(const FilmId& film) {
-  const std::shared_ptr<const FilmRecord> record = catalogue_.find_film(film);
+  const auto record = catalogue_.find_summary(film);
   if (record && record->state == FilmState::ready && record->preparation && record->preparation->failure.is_null()) {
     films_.try_emplace(film);
     films_changed_.notify_all();
@@ -70,14 +70,14 @@ std::vector<FilmId> PreparationRunner::select_films() {
   std::vector<FilmId> selected;
   std::vector<FilmId> stalled;
   for (auto& [film, progress] : films_) {
-    if (find_film_owner(membership_, *catalogue_.find_film(film)) == local_host_) {
+    if (find_film_owner(membership_, *catalogue_.find_summary(film)) == local_host_) {
       (is_stalled(progress) ? stalled : selected).push_back(film);
     } else {
       progress.changed_at = no_deadline;
     }
   }
   std::ranges::sort(selected, {},
-                    [this](const FilmId& film) { return std::pair(!catalogue_.find_film(film)->was_kept, film); });
+                    [this](const FilmId& film) { return std::pair(!catalogue_.find_summary(film)->was_kept, film); });
   for (; selected.size() > maximum_progressing_count; selected.pop_back()) {
     films_.at(selected.back()).changed_at = no_deadline;
   }

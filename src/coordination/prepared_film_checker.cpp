@@ -31,7 +31,7 @@ Json PreparedFilmChecker::describe_incomplete_films() const {
 }
 
 bool PreparedFilmChecker::is_checked(const FilmId& film) const {
-  const std::shared_ptr<const FilmRecord> record = catalogue_.find_film(film);
+  const auto record = catalogue_.find_summary(film);
   return record && record->state == FilmState::ready && !record->prepared_renditions.empty() && !record->preparation &&
          find_film_owner(membership_, *record) == local_host_;
 }
@@ -43,7 +43,7 @@ Task<> PreparedFilmChecker::check_periodically() {
     std::vector<std::shared_ptr<const FilmRecord>> films;
     for (const auto& [film, record] : catalogue_.get_films()) {
       if (!record->prepared_renditions.empty() && is_checked(film)) {
-        films.push_back(record);
+        films.push_back(catalogue_.find_film(film));
       }
     }
     for (const auto& film : films) {

@@ -170,9 +170,9 @@ Task<std::vector<TorrentVideo>> FilmImporter::list_videos(FilmId film) {
   co_return videos;
 }
 
-std::vector<std::shared_ptr<const FilmRecord>> FilmImporter::list_known_films(const TorrentContents& contents) const {
+std::vector<std::shared_ptr<const FilmSummary>> FilmImporter::list_known_films(const TorrentContents& contents) const {
   const Catalogue::Films& films = catalogue_.get_films();
-  std::vector<std::shared_ptr<const FilmRecord>> known_films;
+  std::vector<std::shared_ptr<const FilmSummary>> known_films;
   const auto add_films = [&](const std::string& hash) {
     for (auto next = films.lower_bound(FilmId(hash)); next != films.end() && split_film_id(next->first).first == hash;
          ++next) {
@@ -200,7 +200,7 @@ Task<FilmImporter::Release> FilmImporter::inspect_release(TorrentDescription tor
   for (const auto& film : list_known_films(release.contents)) {
     const std::string suffix = split_film_id(film->id).second;
     if (release.known_ids.emplace(suffix, film->id).second && (!known_film || suffix.empty())) {
-      known_film = film;
+      known_film = catalogue_.find_film(film->id);
     }
   }
   release.id_hash = known_film ? split_film_id(known_film->id).first : release.contents.info_hash;
@@ -279,16 +279,16 @@ Task<> FilmImporter::add_film(const Release& release, FilmId film, std::optional
   if (has_pending_episodes) {
     pending_selections.insert(release.contents.selected_indexes);
   }
-  co_await catalogue_.add_film({.id = film,
-                                .title = title,
-                                .profile = profile_,
-                                .is_file_undecided = is_main_film,
-                                .is_source_undecided = true,
-                                .has_pending_episodes = has_pending_episodes,
-                                .pending_selections = pending_selections,
-                                .addition_version = release.addition_version,
-                                .info_hashes = release.contents.list_hybrid_hashes(),
-                                .expected_film_size = is_main_film ? release.expected_film_size : 0},
+  co_await catalogue_.add_film({{.id = film,
+                                 .title = title,
+                                 .profile = profile_,
+                                 .is_file_undecided = is_main_film,
+                                 .is_source_undecided = true,
+                                 .has_pending_episodes = has_pending_episodes,
+                                 .pending_selections = pending_selections,
+                                 .addition_version = release.addition_version,
+                                 .info_hashes = release.contents.list_hybrid_hashes(),
+                                 .expected_film_size = is_main_film ? release.expected_film_size : 0}},
                                std::move(torrent));
   if (is_new) {
     added_films_.push_back(film);

@@ -52,7 +52,7 @@ class FilmImporter {
   /// Only the torrent names the files of an earlier release's film, but the film's index has their size.
   Task<std::int64_t> find_expected_film_size(std::shared_ptr<const FilmRecord> film, bool is_torrent_lost);
   /// Returns the films of the torrent, whichever of its hashes they were added by.
-  std::vector<std::shared_ptr<const FilmRecord>> list_known_films(const TorrentContents& contents) const;
+  std::vector<std::shared_ptr<const FilmSummary>> list_known_films(const TorrentContents& contents) const;
   /// `file` is the chosen file, or else the main video.
   FilmId choose_film_id(const Release& release, const ReleaseFile& file) const;
   Task<> add_episodes(const Release& release, FilmId main_film);

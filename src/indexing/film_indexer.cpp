@@ -87,7 +87,7 @@ Task<> FilmIndexer::confirm_crashes(FilmId film, std::stop_token stop) {
 }
 
 void FilmIndexer::handle_film_change(const FilmId& film) {
-  const auto record = catalogue_.find_film(film);
+  const auto record = catalogue_.find_summary(film);
   if (record && record->state != FilmState::ready &&
       (record->state == FilmState::indexing || record->profile != profile_)) {
     unindexed_films_.insert(film);
@@ -106,13 +106,13 @@ void FilmIndexer::handle_membership_change() {
   }
 }
 
-bool FilmIndexer::is_indexable(const FilmRecord& film) const {
+bool FilmIndexer::is_indexable(const FilmSummary& film) const {
   return film.profile == profile_ ? film.state == FilmState::indexing
                                   : film.state != FilmState::ready && !has_profile_host(membership_, film.profile);
 }
 
 void FilmIndexer::update_queue(const FilmId& film) {
-  const auto record = catalogue_.find_film(film);
+  const auto record = catalogue_.find_summary(film);
   if (record && is_indexable(*record) && find_film_owner(membership_, *record) == local_host_) {
     queue_.add_film(film);
   } else {
@@ -125,7 +125,7 @@ void FilmIndexer::reconcile_film(const FilmId& film) {
   const auto running = indexings_.find(film);
   if (queue_.is_admitted(film)) {
     start_indexing(film);
-  } else if (running != indexings_.end() && (!catalogue_.find_film(film) || !running->second->rebuild_expiry)) {
+  } else if (running != indexings_.end() && (!catalogue_.find_summary(film) || !running->second->rebuild_expiry)) {
     running->second->cancellation.request_stop();
     running->second->outputs.set_error({ErrorCode::cancelled, fmt::format("indexing of film {} was cancelled", film)});
     indexings_.erase(running);
@@ -169,7 +169,7 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
     throw make_missing_film_error(film);
   }
   FilmRecord outcome{
-      .id = film, .state = FilmState::ready, .profile = profile_, .index_corrections = record->index_corrections};
+      {.id = film, .state = FilmState::ready, .profile = profile_, .index_corrections = record->index_corrections}};
   std::optional<MediaIndex> previous_index;
   if (!record->is_new() && record->state != FilmState::ready) {
     previous_index = co_await fetch_previous_index(loop_, segments_, record, {record->previous_profile});
@@ -208,7 +208,7 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
       co_await confirm_crashes(film, stop);
     }
     indexing.outputs.set_error(*failure);
-    outcome = {.state = FilmState::failed, .failure = failure->to_json()};
+    outcome = {{.state = FilmState::failed, .failure = failure->to_json()}};
     log_warning("indexing_failed", {{"film", film}, {"reason", failure->what()}});
   }
   outcome.addition_version = record->addition_version;

@@ -44,7 +44,7 @@ class FilmIndexer {
   Task<> confirm_crashes(FilmId film, std::stop_token stop);
   void handle_film_change(const FilmId& film);
   void handle_membership_change();
-  bool is_indexable(const FilmRecord& film) const;
+  bool is_indexable(const FilmSummary& film) const;
   /// Keeps the film in the queue exactly while it is unindexed and this host owns it.
   void update_queue(const FilmId& film);
   /// Starts or cancels the film's indexing, as the queue and any rebuild require.

@@ -30,7 +30,7 @@ Task<> FilmScanner::scan_due_films() {
   while (true) {
     co_await loop_.sleep_for(delay_ / 4);
     std::erase_if(candidates_, [this](const auto& entry) {
-      const auto film = host_.catalogue.find_film(entry.first);
+      const auto film = host_.catalogue.find_summary(entry.first);
       return !entry.second.is_moving && (!film || list_scanning_hosts(*film).empty());
     });
     for (const auto& [id, film] : host_.catalogue.get_films()) {
@@ -49,7 +49,7 @@ Task<> FilmScanner::scan_due_films() {
   }
 }
 
-std::vector<HostId> FilmScanner::list_scanning_hosts(const FilmRecord& film) const {
+std::vector<HostId> FilmScanner::list_scanning_hosts(const FilmSummary& film) const {
   const Membership& membership = host_.membership;
   if (film.is_scanned() || film.state != FilmState::ready || film.profile != membership.get_local_host().profile) {
     return {};

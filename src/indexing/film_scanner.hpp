@@ -41,7 +41,7 @@ class FilmScanner {
 
   Task<> scan_due_films();
   /// Returns the hosts that can scan `film`, the best first; none unless this host should have it scanned.
-  std::vector<HostId> list_scanning_hosts(const FilmRecord& film) const;
+  std::vector<HostId> list_scanning_hosts(const FilmSummary& film) const;
   Task<> scan_film(std::shared_ptr<const FilmRecord> film, HostId holder);
   Task<FilmRecord> build_corrected_index(std::shared_ptr<const FilmRecord> film, ScanResult result);
   Task<> move_when_idle(std::shared_ptr<const FilmRecord> film, FilmRecord target);

@@ -111,7 +111,7 @@ MoveIndexer::MoveIndexer(Rpc& rpc, const Membership& membership, Catalogue& cata
       builder_(builder),
       launcher_(launcher),
       catalogue_subscription_(catalogue.subscribe([this](const FilmId& film) {
-        if (!catalogue_.find_film(film)) {
+        if (!catalogue_.find_summary(film)) {
           remove_jobs([&film](const Job& job) { return job.request.film.id == film; });
         }
       })) {
@@ -151,7 +151,7 @@ Task<FilmRecord> MoveIndexer::handle_request(MoveIndexRequest request, RpcContex
   // film in state `indexing`, and the film's new owner stores them.
   if (const auto caller = membership_.get_hosts().find(context.caller);
       caller != membership_.get_hosts().end() && caller->second.fleet_version < current_fleet_version) {
-    target = {.profile = target.profile};
+    target = {{.profile = target.profile}};
   }
   co_return target;
 }
@@ -207,13 +207,13 @@ Task<FilmRecord> MoveIndexer::index_film(Job& job) {
   if (stop.stop_requested()) {
     throw Error(ErrorCode::cancelled, fmt::format("indexing of film {} was cancelled", film->id));
   }
-  FilmRecord target{.id = film->id,
-                    .state = FilmState::ready,
-                    .profile = profile,
-                    .info = indexed.info,
-                    .source = indexer.get_source_choice(),
-                    .index_corrections = film->index_corrections};
-  // The catalogue keeps every record in memory.
+  FilmRecord target{{.id = film->id,
+                     .state = FilmState::ready,
+                     .profile = profile,
+                     .source = indexer.get_source_choice(),
+                     .index_corrections = film->index_corrections},
+                    indexed.info};
+  // Every host keeps the entry in memory.
   target.info.timeline.cuts.reset();
   co_await publish_outputs(loop_, segments_, make_media_index_key(film->id, target.get_track_profile()),
                            indexed.outputs);

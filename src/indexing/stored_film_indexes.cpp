@@ -20,7 +20,7 @@ StoredFilmIndexes::StoredFilmIndexes(EventLoop& loop, Rpc& rpc, Membership& memb
       indexer_(indexer),
       mover_(mover),
       catalogue_subscription_(catalogue.subscribe([this](const FilmId& film) {
-        if (!catalogue_.find_film(film)) {
+        if (!catalogue_.find_summary(film)) {
           const auto is_of_film = [&film](const SegmentKey& key) { return key.track.film == film; };
           cache_.erase_if(is_of_film);
           timelines_.erase_if(is_of_film);

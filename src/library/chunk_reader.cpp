@@ -55,7 +55,7 @@ std::vector<ChunkReader::Holder> ChunkReader::list_holders(const SourceFile& fil
 }
 
 FilmLocation ChunkReader::locate_local_copy(const FilmId& film) const {
-  const auto record = context_.catalogue.find_film(film);
+  const auto record = context_.catalogue.find_summary(film);
   const std::optional<SourceId> source = record ? find_source_id(*record) : std::nullopt;
   const SourceStore::Copy* copy = source ? store_.find_copy({film, *source}) : nullptr;
   if (copy == nullptr) {

@@ -81,7 +81,7 @@ CopyKey CopyHolder::select_copy(const FilmId& film, const SourceId& source) cons
   if (!source.value.empty()) {
     return {film, source};
   }
-  if (const auto record = context_.catalogue.find_film(film); record && record->source) {
+  if (const auto record = context_.catalogue.find_summary(film); record && record->source) {
     return {film, find_source_id(*record).value_or(source)};
   }
   const auto copies = store_.get_copies(film);
@@ -207,7 +207,7 @@ Task<HostCopy> CopyHolder::cancel_reservation(FilmId film) {
 Task<HostCopy> CopyHolder::release_copy(FilmId film) {
   const CopyKey copy = co_await resolve_copy(film, {});
   // The caller's catalogue may be stale.
-  if (const auto record = context_.catalogue.find_film(film); record && !record->was_kept) {
+  if (const auto record = context_.catalogue.find_summary(film); record && !record->was_kept) {
     space_.cancel_reservation(film);
     reservation_file_.request_save();
     // The copy of a film that an operator has released is in the trash.
@@ -294,7 +294,7 @@ Task<std::set<FilmId>> CopyHolder::find_whole_copies(std::vector<CopyQuery> quer
 }
 
 void CopyHolder::handle_film_change(const FilmId& film) {
-  if (!context_.catalogue.find_film(film)) {
+  if (!context_.catalogue.find_summary(film)) {
     space_.cancel_reservation(film);
   } else if (!store_.get_copies(film).empty()) {
     // The film may have been released, or have moved to the owners of another profile.
@@ -329,7 +329,7 @@ Task<> CopyHolder::report_copies() {
     }
     std::map<HostId, CopyReport> films_by_owner;
     for (const auto& [film, has_changed] : std::exchange(unreported_films_, {})) {
-      if (const auto record = context_.catalogue.find_film(film)) {
+      if (const auto record = context_.catalogue.find_summary(film)) {
         films_by_owner[find_film_owner(context_.hosts, *record)].emplace(film, has_changed);
       }
     }

@@ -10,7 +10,7 @@ namespace playhead {
 namespace {
 
 /// The film's chunks stay, because they may be right and the only ones.
-Task<> mark_failed(Catalogue& catalogue, std::shared_ptr<const FilmRecord> record, Error cause) {
+Task<> mark_failed(Catalogue& catalogue, std::shared_ptr<const FilmSummary> record, Error cause) {
   const auto fail = [&](FilmRecord& current) {
     if (current.addition_version != record->addition_version || current.state != FilmState::ready) {
       return false;
@@ -28,7 +28,7 @@ Task<> mark_failed(Catalogue& catalogue, std::shared_ptr<const FilmRecord> recor
   }
 }
 
-Task<> load_files(const LibraryContext& context, LibraryFilm& film, std::shared_ptr<const FilmRecord> record) {
+Task<> load_files(const LibraryContext& context, LibraryFilm& film, std::shared_ptr<const FilmSummary> record) {
   const bool is_indexed = record->state == FilmState::ready || record->was_kept;
   if (!film.source && (is_indexed || film.open_count > 0)) {
     TorrentDescription torrent;
@@ -77,7 +77,7 @@ Task<> verify_torrent(const LibraryContext& context, LibraryFilm& film) {
 /// The release that has kept the film may have matched fewer subtitle files to it. Its index tells those from lost
 /// ones.
 Task<> load_track_files(const LibraryContext& context, const MediaIndexLoader& load_media_index, LibraryFilm& film,
-                        std::shared_ptr<const FilmRecord> record) {
+                        std::shared_ptr<const FilmSummary> record) {
   if (record->state != FilmState::ready || film.track_profile == record->get_track_profile()) {
     co_return;
   }
@@ -103,7 +103,7 @@ Task<> load_track_files(const LibraryContext& context, const MediaIndexLoader& l
 }
 
 /// Returns the film's `torrent_files`, of which the subtitles that give it no track are optional.
-std::vector<SourceFile> mark_unused_subtitles(const LibraryFilm& film, const FilmRecord& record) {
+std::vector<SourceFile> mark_unused_subtitles(const LibraryFilm& film, const FilmSummary& record) {
   std::vector<SourceFile> files = film.torrent_files;
   for (SourceFile& file : files | std::views::drop(1)) {
     file.is_optional = file.is_optional ||
@@ -113,7 +113,7 @@ std::vector<SourceFile> mark_unused_subtitles(const LibraryFilm& film, const Fil
   return files;
 }
 
-void update_late_files(LibraryFilm& film, const FilmRecord& record, const std::vector<SourceFile>& files) {
+void update_late_files(LibraryFilm& film, const FilmSummary& record, const std::vector<SourceFile>& files) {
   // A restored film was kept, and may have no `kept_optional_files`.
   if ((!record.was_kept && !film.was_whole()) ||
       (film.download_state == DownloadState::running && !record.has_abandoned_optional_files)) {
@@ -127,7 +127,7 @@ void update_late_files(LibraryFilm& film, const FilmRecord& record, const std::v
 
 Task<bool> survey_and_place(const LibraryContext& context, const MediaIndexLoader& load_media_index, LibraryFilm& film,
                             bool needs_survey, std::size_t host_count) {
-  std::shared_ptr<const FilmRecord> record = context.catalogue.find_film(film.id);
+  std::shared_ptr<const FilmSummary> record = context.catalogue.find_summary(film.id);
   CopySurvey survey;
   const std::int64_t hosts_version = context.hosts.get_version();
   if (record && needs_survey) {
@@ -140,7 +140,7 @@ Task<bool> survey_and_place(const LibraryContext& context, const MediaIndexLoade
       co_await load_track_files(context, load_media_index, film, record);
     }
   }
-  record = context.catalogue.find_film(film.id);
+  record = context.catalogue.find_summary(film.id);
   if (!record || !context.is_owned(*record)) {
     film.targets.clear();
     set_status(film, std::nullopt);

@@ -111,7 +111,7 @@ std::int64_t sum_sizes(std::span<const SourceFile> files) {
   return size;
 }
 
-std::optional<SourceId> find_source_id(const FilmRecord& record) {
+std::optional<SourceId> find_source_id(const FilmSummary& record) {
   if (!record.source) {
     return std::nullopt;
   }

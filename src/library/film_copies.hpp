@@ -40,7 +40,7 @@ std::vector<SourceFile> list_film_files(const FilmId& film, const TorrentDescrip
 std::optional<SourceFile> find_source_file(const FilmId& film, const TorrentDescription& torrent);
 std::int64_t sum_sizes(std::span<const SourceFile> files);
 /// Returns nullopt until indexing has recorded the film's files.
-std::optional<SourceId> find_source_id(const FilmRecord& record);
+std::optional<SourceId> find_source_id(const FilmSummary& record);
 
 /// One host's account of one film.
 struct HostCopy {

@@ -126,7 +126,7 @@ Task<> FilmPlacer::claim_room(std::set<HostId> hosts) {
 
 Task<bool> FilmPlacer::refuse_film() {
   film_.refusal_time = film_.refusal_time.value_or(context_.loop.now());
-  const auto record = context_.catalogue.find_film(film_.id);
+  const auto record = context_.catalogue.find_summary(film_.id);
   return release_copies(!record || record->was_stalled || !survey_.is_complete ||
                         context_.loop.now() < *film_.refusal_time + partial_film_retention);
 }

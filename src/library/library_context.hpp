@@ -18,7 +18,9 @@ struct LibraryContext {
   Catalogue& catalogue;
   SourceOptions options;
 
-  bool is_owned(const FilmRecord& film) const { return hosts.is_local(find_film_owner(hosts, film)); }
+  bool is_owned(const FilmSummary& film) const {
+    return hosts.may_be_owner(film.id) && hosts.is_local(find_film_owner(hosts, film));
+  }
   /// Returns the pins that a holder of the film's current source must have.
   std::set<PinId> list_required_pins(const FilmId& film) const {
     const std::shared_ptr<const FilmEntry> entry = catalogue.find_entry(film);

@@ -9,8 +9,6 @@ constexpr int check_worker_count = 4;
 /// Bounds the rate of checks, and so the cost of a large catalogue on few hosts.
 constexpr Duration delay_per_check = 20ms;
 constexpr std::int64_t films_per_sweep_step = 100;
-/// A sweep ranks the fleet for each film of the catalogue, so it repeats less often in a large fleet.
-constexpr Duration sweep_pause_per_host = 40ms;
 
 }  // namespace
 
@@ -91,7 +89,7 @@ std::vector<HostId> LibraryKeeper::list_whole_holders(const FilmId& film) const 
 LibrarySummary LibraryKeeper::summarize_owned_films() const {
   LibraryFilms owned_films;
   for (const auto& [id, film] : films_) {
-    if (const auto record = context_.catalogue.find_film(id); film->status && record && context_.is_owned(*record)) {
+    if (const auto record = context_.catalogue.find_summary(id); film->status && record && context_.is_owned(*record)) {
       owned_films.emplace_hint(owned_films.end(), id, film);
       if (membership_timer_) {
         update_status(*film);
@@ -195,7 +193,7 @@ void LibraryKeeper::set_download_problem(LibraryFilm& film, std::string problem)
 }
 
 void LibraryKeeper::handle_film_change(const FilmId& film) {
-  const auto record = context_.catalogue.find_film(film);
+  const auto record = context_.catalogue.find_summary(film);
   if (!record || record->keep == false) {
     // Another film may fit into the space.
     request_sweep();
@@ -226,7 +224,7 @@ void LibraryKeeper::handle_membership_change() {
 }
 
 bool LibraryKeeper::awaits_pieces(const FilmId& film) const {
-  const auto record = context_.catalogue.find_film(film);
+  const auto record = context_.catalogue.find_summary(film);
   if (!record || record->state == FilmState::failed || !should_keep(context_, *record)) {
     return false;
   }
@@ -301,7 +299,7 @@ Task<> LibraryKeeper::sweep_catalogue() {
     if (!is_sweep_due_) {
       co_await sweep_requested_.wait(loop_.now() + context_.options.check_interval);
     }
-    co_await loop_.sleep_for(1s + sweep_pause_per_host * std::ssize(context_.hosts.get_hosts()));
+    co_await loop_.sleep_for(1s + context_.get_batch_delay());
   }
 }
 
@@ -311,15 +309,15 @@ Task<> LibraryKeeper::check_film(std::shared_ptr<LibraryFilm> film) {
   }
   film->check_state = CheckState::running;
   const bool was_deferred = std::exchange(film->placement_state, PlacementState::attempted) == PlacementState::deferred;
-  const auto record = context_.catalogue.find_film(film->id);
+  const auto record = context_.catalogue.find_summary(film->id);
   const bool needs_survey = film->open_count > 0 || (record && context_.is_owned(*record));
   bool is_settled = false;
   try {
     is_settled = co_await survey_and_place(context_, load_media_index_, *film, needs_survey, count_hosts());
-    if (const auto current = context_.catalogue.find_film(film->id);
+    if (const auto current = context_.catalogue.find_summary(film->id);
         current && film->status && !storing_films_.contains(film->id)) {
       const LibraryProgress progress = measure_progress(context_, *film);
-      if (FilmRecord updated = *current; progress.add_to_record(updated)) {
+      if (FilmSummary updated = *current; progress.add_to_record(updated)) {
         storing_films_.insert(film->id);
         loop_.spawn(store_progress(film, progress));
       }
@@ -366,7 +364,7 @@ Task<> LibraryKeeper::store_progress(std::shared_ptr<LibraryFilm> film, LibraryP
 }
 
 void LibraryKeeper::update_status(LibraryFilm& film) const {
-  if (const auto record = context_.catalogue.find_film(film.id); record && film.status) {
+  if (const auto record = context_.catalogue.find_summary(film.id); record && film.status) {
     set_status(film, derive_status(context_, film, *record, count_hosts()));
   }
 }

@@ -2,7 +2,7 @@
 
 namespace playhead {
 
-bool LibraryProgress::add_to_record(FilmRecord& record) const {
+bool LibraryProgress::add_to_record(FilmSummary& record) const {
   if (record.state != FilmState::ready || record.keep == false) {
     return false;
   }

@@ -14,7 +14,7 @@ struct LibraryProgress {
   bool has_abandoned_optional_files = false;
 
   /// Returns whether `record` has changed.
-  bool add_to_record(FilmRecord& record) const;
+  bool add_to_record(FilmSummary& record) const;
 };
 
 LibraryProgress measure_progress(const LibraryContext& context, const LibraryFilm& film);

@@ -219,7 +219,7 @@ void ManifestKeeper::join_catalogue_entry(const CopyKey& copy, Manifest& manifes
   if (const std::shared_ptr<const FilmEntry> entry = context_.catalogue.find_entry(copy.film)) {
     manifest.entry = join_entries(import_entry(std::move(manifest.entry), entry->fleet_id), *entry);
   }
-  const auto record = context_.catalogue.find_film(copy.film);
+  const auto record = context_.catalogue.find_summary(copy.film);
   const SourceStore::Copy* const stored = store_.find_copy(copy);
   if (record && (copy.source.value.empty() || find_source_id(*record).value_or(copy.source) == copy.source)) {
     const bool is_whole = stored != nullptr && record->source && has_whole_source(*stored, *record->source);

@@ -6,6 +6,7 @@ namespace {
 constexpr std::int64_t scrub_bytes_per_second = 2'000'000;
 /// The least time that the scrub spends on a torrent.
 constexpr Duration delay_per_torrent = 10ms;
+constexpr std::int64_t skipped_films_per_step = 100;
 constexpr Duration index_timeout = 10s;
 
 void log_failure(const FilmId& film, const std::exception& exception) {
@@ -41,7 +42,7 @@ void MetadataHolder::start() {
 }
 
 std::optional<CopyKey> MetadataHolder::find_pinned_copy(const FilmId& film) const {
-  const auto record = context_.catalogue.find_film(film);
+  const auto record = context_.catalogue.find_summary(film);
   for (const auto& [copy, stored] : sources_.get_copies(film)) {
     if (record && stored.retention == Retention::pinned &&
         find_source_id(*record).value_or(copy.source) == copy.source) {
@@ -79,17 +80,21 @@ Task<> MetadataHolder::scrub_torrents() {
   const Catalogue::Films& records = context_.catalogue.get_films();
   while (true) {
     co_await context_.loop.sleep_for(context_.options.check_interval / 2);
+    std::int64_t skipped_count = 0;
     for (auto next = records.begin(); next != records.end();) {
       const FilmId film = next->first;
+      const bool is_stored = !sources_.get_copies(film).empty() || context_.hosts.is_likely_owner(film);
       double size = 0;
       try {
-        if (!sources_.get_copies(film).empty() || context_.hosts.is_likely_owner(film)) {
+        if (is_stored) {
           size = static_cast<double>(co_await store_torrent(film));
         }
       } catch (const std::runtime_error& error) {
         log_failure(film, error);
       }
-      co_await context_.loop.sleep_for(delay_per_torrent + from_seconds(size / scrub_bytes_per_second));
+      if (is_stored || ++skipped_count % skipped_films_per_step == 0) {
+        co_await context_.loop.sleep_for(delay_per_torrent + from_seconds(size / scrub_bytes_per_second));
+      }
       next = records.upper_bound(film);
     }
   }
@@ -123,7 +128,7 @@ Task<WithPayload<NoMessage>> MetadataHolder::read_torrent(CopyKey copy) {
 Task<bool> MetadataHolder::restore_torrent(FilmId film) {
   const std::optional<CopyKey> copy = find_pinned_copy(film);
   const Bytes metainfo = copy ? (co_await read_torrent(*copy)).payload : Bytes();
-  const auto record = context_.catalogue.find_film(film);
+  const auto record = context_.catalogue.find_summary(film);
   if (metainfo.empty() || !record || !record->source) {
     co_return false;
   }
@@ -134,7 +139,7 @@ Task<bool> MetadataHolder::restore_torrent(FilmId film) {
 }
 
 Task<> MetadataHolder::store_media_index(FilmId film) {
-  const auto record = context_.catalogue.find_film(film);
+  const auto record = context_.catalogue.find_summary(film);
   if (!record) {
     co_return;
   }
@@ -145,7 +150,7 @@ Task<> MetadataHolder::store_media_index(FilmId film) {
     const auto reply = co_await context_.hosts.try_call(*host, copy_method, {key, true},
                                                         {index_timeout, {}, TrafficClass::background});
     const OptionalSegment index = co_await receive_segment(context_.loop, key, reply.value_or(SegmentReply()));
-    if (index && context_.catalogue.find_film(film)) {
+    if (index && context_.catalogue.find_summary(film)) {
       co_await segments_.save_segment(key, *index, SegmentStore::Origin::copy);
     }
   }

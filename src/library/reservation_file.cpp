@@ -23,7 +23,7 @@ void ReservationFile::restore_reservations() {
   is_restored_ = true;
   for (const auto& [film, size_bytes] : saved_sizes_) {
     // RoomClaims decides among the repairs of kept films.
-    if (const auto record = context_.catalogue.find_film(film);
+    if (const auto record = context_.catalogue.find_summary(film);
         record && !record->was_kept && record->keep.value_or(context_.options.keep)) {
       space_.reserve({film, find_source_id(*record).value_or(SourceId())}, size_bytes);
     }

@@ -15,8 +15,8 @@ bool has_chunks(const HostCopy& copy, const CopyChunks& chunks, const SourceFile
           std::ranges::all_of(needed->second, [stored](SegmentRange range) { return stored->contains(range); }));
 }
 
-Task<bool> has_enough_copies(const LibraryContext& context, std::shared_ptr<const FilmRecord> record, CopyChunks chunks,
-                             std::size_t copy_count) {
+Task<bool> has_enough_copies(const LibraryContext& context, std::shared_ptr<const FilmSummary> record,
+                             CopyChunks chunks, std::size_t copy_count) {
   const std::optional<FilmLocation> location = co_await context.hosts.try_call(
       find_film_owner(context.hosts, *record), locate_film_method, record->id, {library_call_timeout});
   if (!location || !location->file) {
@@ -62,7 +62,7 @@ Task<std::int64_t> count_films_awaiting_copies(const LibraryContext& context, So
     if (stored.retention != Retention::pinned || stored.size_bytes == 0) {
       continue;
     }
-    const std::shared_ptr<const FilmRecord> record = context.catalogue.find_film(copy.film);
+    const std::shared_ptr<const FilmSummary> record = context.catalogue.find_summary(copy.film);
     if (record && (copy.source.value.empty() || find_source_id(*record).value_or(copy.source) == copy.source)) {
       results.push_back(start_task(context.loop, has_enough_copies(context, record, stored.chunks, copy_count)));
     } else {

@@ -63,7 +63,7 @@ std::int64_t RoomClaims::sum_held_bytes() const {
 }
 
 bool RoomClaims::is_current(const FilmId& film, const Claim& claim) const {
-  const auto record = context_.catalogue.find_film(film);
+  const auto record = context_.catalogue.find_summary(film);
   return record && record->keep != false && find_film_owner(context_.hosts, *record) == claim.owner &&
          context_.hosts.get_incarnation(claim.owner) == claim.owner_incarnation;
 }

@@ -52,7 +52,7 @@ std::string describe_missing_copies(const LibraryContext& context, const Library
       .value_or(fmt::format("fewer than {} hosts have room for it in their libraries", copy_count));
 }
 
-bool is_irreplaceable_part(const LibraryFilm& film, const FilmRecord& record, SourceState state) {
+bool is_irreplaceable_part(const LibraryFilm& film, const FilmSummary& record, SourceState state) {
   return state == SourceState::incomplete ||
          (state == SourceState::fetching && (record.was_stalled || !film.download_problem.empty()));
 }
@@ -98,11 +98,11 @@ std::size_t count_domains(const LibraryContext& context, const LibraryFilm& film
 
 }  // namespace
 
-bool should_keep(const LibraryContext& context, const FilmRecord& record) {
+bool should_keep(const LibraryContext& context, const FilmSummary& record) {
   return record.keep.value_or(context.options.keep || record.was_kept);
 }
 
-SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& film, const FilmRecord& record,
+SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& film, const FilmSummary& record,
                            std::size_t host_count) {
   const std::size_t required_count = get_copy_count(context.hosts.is_fleet_size_known() ? host_count : SIZE_MAX);
   const Coverage coverage = measure_coverage(film.copies, film.files, context.make_reachability_filter());
@@ -229,7 +229,7 @@ LibrarySummary summarize_films(const LibraryFilms& films) {
 Task<std::map<FilmId, SourceStatus>> fetch_owners_statuses(const LibraryContext& context, std::vector<FilmId> films) {
   std::map<HostId, std::vector<FilmId>> films_by_owner;
   for (const FilmId& film : films) {
-    if (const auto record = context.catalogue.find_film(film)) {
+    if (const auto record = context.catalogue.find_summary(film)) {
       films_by_owner[find_film_owner(context.hosts, *record)].push_back(film);
     }
   }

@@ -9,10 +9,10 @@ inline constexpr auto magnet_fallback_reason =
     "only the magnet link of its torrent is left; its swarm is asked for the metadata";
 
 /// Returns whether the operator or the configuration wants the library to have the film.
-bool should_keep(const LibraryContext& context, const FilmRecord& record);
+bool should_keep(const LibraryContext& context, const FilmSummary& record);
 
 /// Derives the status of a film that this host owns from what the reachable hosts hold.
-SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& film, const FilmRecord& record,
+SourceStatus derive_status(const LibraryContext& context, const LibraryFilm& film, const FilmSummary& record,
                            std::size_t host_count);
 
 /// Sets the film's status, updates the gauges and logs a change that matters.

@@ -10,7 +10,7 @@ constexpr Duration refresh_interval = 2s;
 constexpr Duration holder_list_lifetime = 60s;
 
 /// An owner of the previous release omits SourceFile::concatenation.
-bool is_source_of(const SourceFile& file, const FilmRecord& record) {
+bool is_source_of(const SourceFile& file, const FilmSummary& record) {
   return record.source && file.index == record.source->file_index && file.size == record.source->size &&
          (file.concatenation.value.empty() || file.concatenation == find_source_id(record));
 }
@@ -22,7 +22,7 @@ StoredFileReader::StoredFileReader(const LibraryContext& context, ChunkReader& r
       reader_(reader),
       locations_(cached_location_count),
       catalogue_subscription_(context.catalogue.subscribe([this](const FilmId& film) {
-        if (!context_.catalogue.find_film(film)) {
+        if (!context_.catalogue.find_summary(film)) {
           locations_.erase(film);
         }
       })) {}
@@ -94,7 +94,7 @@ Future<std::shared_ptr<const FilmLocation>> StoredFileReader::locate_film(const 
 
 Task<std::shared_ptr<const FilmLocation>> StoredFileReader::ask_owner(FilmId film) {
   std::optional<FilmLocation> location;
-  if (const auto record = context_.catalogue.find_film(film)) {
+  if (const auto record = context_.catalogue.find_summary(film)) {
     const HostId owner = find_film_owner(context_.hosts, *record);
     location = co_await context_.hosts.try_call(owner, locate_film_method, film, {library_call_timeout});
     // The owner's catalogue may be ahead of or behind this host's.

@@ -10,7 +10,7 @@ constexpr std::size_t cache_entry_overhead = 640;
 /// Long enough for a host that lacks a film's latest entry to receive it from etcd or its peers.
 constexpr Duration other_source_purge_delay = 20s;
 
-bool is_of_other_source(const TrackKey& track, const FilmRecord& record) {
+bool is_of_other_source(const TrackKey& track, const FilmSummary& record) {
   return record.source && get_source_tag(track.profile) != record.source->tag;
 }
 
@@ -102,8 +102,9 @@ void LocalSegments::mark_prepared_tracks(const FilmId& film) {
   std::vector<TrackKey> tracks;
   const auto found = catalogue_.get_films().find(film);
   if (found != catalogue_.get_films().end() && !found->second->prepared_renditions.empty()) {
-    const FilmRecord& record = *found->second;
-    for (const Rendition& rendition : record.info.renditions) {
+    const FilmSummary& record = *found->second;
+    const std::shared_ptr<const FilmRecord> whole_record = catalogue_.find_film(film);
+    for (const Rendition& rendition : whole_record->info.renditions) {
       if (rendition.kind != RenditionKind::video || record.prepared_renditions.contains(rendition.id)) {
         tracks.push_back(record.make_track(rendition.id));
       }
@@ -135,7 +136,7 @@ void LocalSegments::purge_if_removed(const FilmId& film) {
 }
 
 void LocalSegments::purge_other_sources(const FilmId& film) {
-  const auto record = catalogue_.find_film(film);
+  const auto record = catalogue_.find_summary(film);
   const std::optional<SegmentKey> first_key = store_.get_table().find_next({{film}});
   if (record && record->source && first_key && first_key->track.film == film) {
     loop_.spawn(remove_tracks(film, [record](const TrackKey& track) { return is_of_other_source(track, *record); }));
@@ -147,7 +148,7 @@ Task<> LocalSegments::purge_other_sources_after_delay(FilmId film) {
   purge_other_sources(film);
 }
 
-void LocalSegments::handle_replacement(const FilmRecord& previous, const FilmRecord& next) {
+void LocalSegments::handle_replacement(const FilmSummary& previous, const FilmSummary& next) {
   // Only an earlier release has left a film without a tag although its id can have other sources.
   if (!previous.is_new() && !next.is_new() && previous.get_source_tag().empty() && next.get_source_tag().empty()) {
     hidden_films_.insert(previous.id);

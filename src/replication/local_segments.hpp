@@ -42,7 +42,7 @@ class LocalSegments {
   void purge_other_sources(const FilmId& film);
   Task<> purge_other_sources_after_delay(FilmId film);
   /// Removes what the keys do not tell apart: the previous source's segments, if they have no tag.
-  void handle_replacement(const FilmRecord& previous, const FilmRecord& next);
+  void handle_replacement(const FilmSummary& previous, const FilmSummary& next);
   Task<> remove_tracks(FilmId film, std::function<bool(const TrackKey&)> matches);
   /// Also hides the film's segments until the removal is complete.
   Task<> remove_untagged_segments(FilmId film);

@@ -71,16 +71,17 @@ bool ChangeRelay::has_write(const std::string& key, std::int64_t revision) const
 EncodedChangeBatch ChangeRelay::collect_changes(const ChangeCursor& cursor, bool is_reset) const {
   ChangeBatch batch{.cursor = is_reset ? ChangeCursor{cursor_.epoch} : cursor, .is_reset = is_reset};
   std::string payload;
+  std::size_t entry_count = 0;
   for (const auto& [revision, entry] :
        std::ranges::subrange(entries_by_revision_.upper_bound(batch.cursor.revision), entries_by_revision_.end())) {
     // A follower infers deletions from what a reset lacks, so a topic with deletions has no pages.
-    if (!topic_.has_deletions && batch.entries.size() >= page_entry_count && revision > batch.cursor.revision) {
+    if (!topic_.has_deletions && ++entry_count > page_entry_count && revision > batch.cursor.revision) {
       batch.has_more = true;
       return {batch, Bytes(std::move(payload))};
     }
-    payload += entry;
+    append_change(payload, entry.first, entry.second, revision);
     batch.cursor.revision = batch.cursor.last_key_revision = revision;
-    batch.cursor.last_key.assign(entry, 0, entry.find('\0'));
+    batch.cursor.last_key = entry.first;
   }
   batch.cursor.revision = std::max(batch.cursor.revision, cursor_.revision);
   return {batch, Bytes(std::move(payload))};
@@ -90,7 +91,7 @@ EncodedChangeBatch ChangeRelay::collect_changes(const ChangeCursor& cursor, bool
 Task<> ChangeRelay::follow_etcd(std::stop_token stop) {
   try {
     while (true) {
-      if (std::string epoch = co_await establish_epoch(); epoch != cursor_.epoch || is_compacted_) {
+      if (std::string epoch = co_await establish_epoch(); epoch != cursor_.epoch || needs_load_) {
         co_await load_entries(std::move(epoch));
       }
       if (cursor_.epoch == reverted_epoch_) {
@@ -124,7 +125,7 @@ Task<> ChangeRelay::watch_and_verify(std::stop_token stop) {
   try {
     co_await etcd_.watch_range(topic_.get_range(), cursor_.revision, std::bind_front(&ChangeRelay::apply_changes, this),
                                watch_stop.get_token());
-    is_compacted_ = true;
+    needs_load_ = true;
     co_return;
   } catch (const Error&) {
     if (stop.stop_requested() || !watch_stop.stop_requested()) {
@@ -150,8 +151,12 @@ Task<> ChangeRelay::verify_periodically(std::stop_token stop) {
       delay = std::clamp(summary_delay_factor * (loop_.now() - requested_at), delay, max_probe_interval);
       if (!co_await wait_for_changes(summary, stop)) {
         log_warning("etcd_watch_stalled", {{"topic", topic_.name}});
+        // A new watch brings any deletion, but no write that has reused a revision after a restore.
+        const bool lacks_no_later_write = cursor_.revision >= summary.last_write_revision;
+        needs_load_ = std::exchange(stalled_revision_, cursor_.revision) == cursor_.revision && lacks_no_later_write;
         co_return;
       }
+      stalled_revision_.reset();
       verified_revision = summary.revision;
     }
     if (!stop.stop_requested()) {
@@ -190,9 +195,10 @@ Task<std::string> ChangeRelay::establish_epoch() {
 Task<> ChangeRelay::load_entries(std::string epoch) {
   const TimePoint started_at = loop_.now();
   const bool is_same_epoch = epoch == cursor_.epoch;
+  const std::int64_t previous_revision = cursor_.revision;
   std::map<std::string, std::int64_t> previous_revisions;
   for (const auto& [key, entry] : entries_by_key_) {
-    previous_revisions[key] = entry->first;
+    previous_revisions[std::string(key)] = entry->first;
   }
   clear_entries();
   std::optional<std::int64_t> first_revision;
@@ -218,6 +224,11 @@ Task<> ChangeRelay::load_entries(std::string epoch) {
   load_revision_ = *first_revision;
   cursor_ = {std::move(epoch), load_revision_};
   confirmed_at_ = started_at;
+  for (const auto& [key, entry] : entries_by_key_) {
+    if (is_same_epoch && entry->first <= previous_revision && !previous_revisions.contains(std::string(key))) {
+      reverted_epoch_ = cursor_.epoch;
+    }
+  }
   for (const auto& [key, revision] : previous_revisions) {
     // A restore with --bump-revision looks like a compaction, except that it undoes writes.
     if (is_same_epoch && !topic_.has_deletions && !has_write(key, revision)) {
@@ -233,8 +244,7 @@ void ChangeRelay::apply_changes(const std::vector<EtcdEntry>& changes) {
   for (const EtcdEntry& entry : changes) {
     pending_keys_.erase(entry.key);
     if (const auto previous = entries_by_key_.find(entry.key); previous != entries_by_key_.end()) {
-      entries_by_revision_.erase(previous->second);
-      entries_by_key_.erase(previous);
+      entries_by_revision_.erase(entries_by_key_.extract(previous).mapped());
       deleted_keys_.erase(entry.key);
     }
     if (entry.value.empty() && topic_.has_deletions) {
@@ -244,7 +254,8 @@ void ChangeRelay::apply_changes(const std::vector<EtcdEntry>& changes) {
       on_deletion_(entry);
     }
     if (topic_.has_deletions || !entry.value.empty()) {
-      entries_by_key_[entry.key] = entries_by_revision_.emplace(entry.revision, encode_change(entry));
+      const auto stored = entries_by_revision_.emplace(entry.revision, std::pair(entry.key, SharedText(entry.value)));
+      entries_by_key_.emplace(stored->second.first, stored);
     }
     cursor_.revision = std::max(cursor_.revision, entry.revision);
   }
@@ -253,7 +264,7 @@ void ChangeRelay::apply_changes(const std::vector<EtcdEntry>& changes) {
 
 void ChangeRelay::clear_entries() {
   cursor_ = {};
-  is_compacted_ = false;
+  needs_load_ = false;
   confirmed_at_.reset();
   deleted_keys_.clear();
   pending_keys_.clear();

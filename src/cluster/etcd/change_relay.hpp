@@ -3,6 +3,7 @@
 #include <set>
 
 #include "cluster/etcd/topic.hpp"
+#include "cluster/shared_text.hpp"
 #include "core/future.hpp"
 #include "net/rpc/rpc.hpp"
 
@@ -42,17 +43,20 @@ class ChangeRelay {
   Topic topic_;
   DeletionHandler on_deletion_;
   ChangeCursor cursor_;
-  /// etcd has compacted changes after `cursor_`, so the entries must be loaded again.
-  bool is_compacted_ = false;
+  /// No watch from `cursor_` can deliver the missing changes, so the entries must be loaded again.
+  bool needs_load_ = false;
+  /// The revision at which the previous watch has stalled.
+  std::optional<std::int64_t> stalled_revision_;
   /// An epoch in which etcd has lost writes, and which must be replaced.
   std::string reverted_epoch_;
   /// The entries include every change that etcd had at this time.
   std::optional<TimePoint> confirmed_at_;
   /// Deletions up to this revision are unknown.
   std::int64_t load_revision_ = 0;
-  /// Each entry is encoded once, because hundreds of followers may ask for thousands of them at the same time.
-  std::multimap<std::int64_t, std::string> entries_by_revision_;
-  std::map<std::string, decltype(entries_by_revision_)::iterator> entries_by_key_;
+  /// Each key with its value.
+  std::multimap<std::int64_t, std::pair<std::string, SharedText>> entries_by_revision_;
+  /// The keys refer to those of `entries_by_revision_`.
+  std::map<std::string_view, decltype(entries_by_revision_)::iterator> entries_by_key_;
   /// The keys of `entries_by_key_` whose entry is a deletion.
   std::set<std::string> deleted_keys_;
   /// Keys that have changed between the pages of the load, and that the watch has yet to deliver.

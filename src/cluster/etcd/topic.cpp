@@ -3,8 +3,11 @@
 namespace playhead {
 
 /// The key, the value and the revision, each terminated by a NUL.
-std::string encode_change(const EtcdEntry& entry) {
-  return fmt::format("{1}{0}{2}{0}{3}{0}", '\0', entry.key.c_str(), entry.value.c_str(), entry.revision);
+void append_change(std::string& payload, const std::string& key, const std::string& value, std::int64_t revision) {
+  const fmt::format_int revision_text(revision);
+  for (const char* field : {key.c_str(), value.c_str(), revision_text.c_str()}) {
+    payload.append(field).push_back('\0');
+  }
 }
 
 ChangeBatch decode_change_batch(EncodedChangeBatch encoded) {

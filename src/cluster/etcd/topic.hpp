@@ -33,10 +33,10 @@ struct ChangeBatch {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ChangeBatch, cursor, is_reset, has_more, confirmation_offset_s)
 
-/// The payload holds the entries, each as encode_change() returns it.
+/// The payload holds the entries, each as append_change() writes it.
 using EncodedChangeBatch = WithPayload<ChangeBatch>;
 
-std::string encode_change(const EtcdEntry& entry);
+void append_change(std::string& payload, const std::string& key, const std::string& value, std::int64_t revision);
 /// Throws ErrorCode::malformed_message.
 ChangeBatch decode_change_batch(EncodedChangeBatch encoded);
 

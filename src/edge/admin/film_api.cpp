@@ -179,7 +179,7 @@ Task<HttpResponse> set_film_profile(FilmApiContext& context, const ApiRequest& r
                               film->id, fmt::join(saved.mostly_saved, ", ")));
     }
   }
-  FilmRecord target{.profile = profile};
+  FilmRecord target{{.profile = profile}};
   if (needs_index) {
     const MoveIndexRequest index_request{*film,
                                          is_forced ? SourceCheck::none : saved.choose_source_check(SourceCheck::none)};

@@ -180,10 +180,10 @@ Task<HttpResponse> list_films(FilmApiContext& context, const ApiRequest& request
   PageSelector page(request, default_page_size, max_page_size);
   const std::optional<FilmState> state = parse_state_filter(request);
   std::vector<std::shared_ptr<const FilmRecord>> films;
-  const auto select_film = [&](const std::shared_ptr<const FilmRecord>& film) {
+  const auto select_film = [&](const std::shared_ptr<const FilmSummary>& film) {
     if ((!request.claims.film || request.claims.film == film->id) && state.value_or(film->state) == film->state &&
         page.select_folded_item(page.has_query() ? fold_title(context, film->title) : "")) {
-      films.push_back(film);
+      films.push_back(context.catalogue.find_film(film->id));
     }
   };
   if (request.target.query.contains("after")) {

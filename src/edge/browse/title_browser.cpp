@@ -24,7 +24,7 @@ Task<std::shared_ptr<const TitleIndex>> TitleBrowser::load_index() {
   if (indexed_version_ < required_version) {
     const std::int64_t version = catalogue_version_;
     const auto all = std::views::values(catalogue_.get_films());
-    std::vector<std::shared_ptr<const FilmRecord>> records(all.begin(), all.end());
+    std::vector<std::shared_ptr<const FilmSummary>> records(all.begin(), all.end());
     std::shared_ptr<const TitleIndex> index = co_await run_blocking(
         loop_, [&] { return std::make_shared<const TitleIndex>(std::exchange(records, {}), index_.get()); });
     // Freeing the previous index takes milliseconds.

@@ -53,7 +53,7 @@ const Result* find_or_null(const Map& map, std::string_view key) {
 
 }  // namespace
 
-TitleIndex::TitleIndex(const std::vector<std::shared_ptr<const FilmRecord>>& records, const TitleIndex* previous) {
+TitleIndex::TitleIndex(const std::vector<std::shared_ptr<const FilmSummary>>& records, const TitleIndex* previous) {
   films_.reserve(records.size());
   std::unordered_map<std::string, Series*> series_by_title;
   for (const auto& record : records) {
@@ -74,7 +74,7 @@ TitleIndex::TitleIndex(const std::vector<std::shared_ptr<const FilmRecord>>& rec
                     [](const Title* title) { return std::pair(title->added_at, get_identity(title)); });
 }
 
-void TitleIndex::add_film(const FilmRecord& record, const TitleIndex* previous,
+void TitleIndex::add_film(const FilmSummary& record, const TitleIndex* previous,
                           std::unordered_map<std::string, Series*>& series_by_title) {
   FilmMetadata metadata = get_film_metadata(record);
   const Film* known = previous != nullptr ? previous->find_film(record.id) : nullptr;

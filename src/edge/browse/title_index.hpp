@@ -54,7 +54,7 @@ class TitleIndex {
   };
 
   /// `previous` may be null. It saves the folding of unchanged titles, which is most of the work.
-  TitleIndex(const std::vector<std::shared_ptr<const FilmRecord>>& records, const TitleIndex* previous);
+  TitleIndex(const std::vector<std::shared_ptr<const FilmSummary>>& records, const TitleIndex* previous);
   TitleIndex(const TitleIndex&) = delete;
   TitleIndex& operator=(const TitleIndex&) = delete;
 
@@ -75,7 +75,7 @@ class TitleIndex {
   static const Film* find_next_episode(const Film& film);
 
  private:
-  void add_film(const FilmRecord& record, const TitleIndex* previous,
+  void add_film(const FilmSummary& record, const TitleIndex* previous,
                 std::unordered_map<std::string, Series*>& series_by_title);
   void assign_file_names();
 

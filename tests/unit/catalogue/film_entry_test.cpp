@@ -46,7 +46,7 @@ RC_GTEST_PROP(JoinTest, IsCommutativeAssociativeAndIdempotent, ()) {
 
 RC_GTEST_PROP(JoinTest, ImportChangesNoNativePinAndNoCurrentFilm, ()) {
   FilmEntry native = generate_entry();
-  apply_addition(native, {.id = film}, {"token", 10});
+  apply_addition(native, {{.id = film}}, {"token", 10});
   FilmEntry foreign = generate_entry();
   foreign.fleet_id = "other";
   const FilmEntry joined = join_entries(native, import_entry(foreign, "fleet"));
@@ -62,7 +62,7 @@ class FilmEntryTest : public testing::Test {
     return {std::to_string(timestamp_), timestamp_};
   }
   FilmEntry add(FilmEntry entry, const std::string& title = "Title") {
-    apply_addition(entry, {.id = film, .title = title}, make_command());
+    apply_addition(entry, {{.id = film, .title = title}}, make_command());
     return entry;
   }
   FilmEntry remove(FilmEntry entry, PinStatus status = PinStatus::withdrawn) {

@@ -102,7 +102,7 @@ bool TestFleet::wait_for_host_count(std::size_t count, Duration timeout) {
 }
 
 void TestFleet::add_film(int number, const std::string& film, std::size_t torrent_size) {
-  const FilmRecord record{FilmId(film), "Title", FilmState::indexing, ProfileId("profile")};
+  const FilmRecord record{{FilmId(film), "Title", FilmState::indexing, ProfileId("profile")}};
   run_task(number, get_host(number).catalogue.add_film(record, make_test_torrent(film, torrent_size)));
 }
 

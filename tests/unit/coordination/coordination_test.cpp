@@ -97,7 +97,7 @@ void CoordinatedFleet::start_hosts(int count, const std::vector<std::string>& fi
     hosts_.try_emplace(number, *this, host);
   }
   for (const std::string& film : films) {
-    const FilmRecord record{FilmId(film), film, FilmState::ready, ProfileId("profile"),
+    const FilmRecord record{{FilmId(film), film, FilmState::ready, ProfileId("profile")},
                             make_film_info(*this, FilmId(film))};
     cluster.run_task(0, cluster.get_host(0).catalogue.add_film(record, make_test_torrent(film)));
   }

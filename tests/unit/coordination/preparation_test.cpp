@@ -68,7 +68,7 @@ TEST_F(PreparationTest, PreparationsOnDeadSwarmsDoNotBlockAnother) {
   Catalogue& catalogue = cluster.get_host(0).catalogue;
   for (const auto& [film, record] : Catalogue::Films(catalogue.get_films())) {
     is_swarm_dead[film] = film.value != "film";
-    FilmRecord prepared = *record;
+    FilmRecord prepared = *catalogue.find_film(film);
     prepared.preparation = {{RenditionId("360p")}};
     cluster.run_task(0, catalogue.update_film(prepared, {}));
   }
@@ -127,7 +127,7 @@ class ManyPreparationsTest : public CoordinationTest {
     Catalogue& catalogue = cluster.get_host(0).catalogue;
     for (const auto& [film, record] : Catalogue::Films(catalogue.get_films())) {
       is_swarm_dead[film] = film.value != "film";
-      FilmRecord prepared = *record;
+      FilmRecord prepared = *catalogue.find_film(film);
       prepared.preparation = {{RenditionId("360p")}};
       prepared.was_kept = is_film_kept && film.value == "film";
       cluster.run_task(0, catalogue.update_film(prepared, {}));

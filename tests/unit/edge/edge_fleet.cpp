@@ -61,10 +61,7 @@ void EdgeFleet::start_hosts(int count) {
   for (auto& [number, host] : cluster.hosts) {
     hosts_.try_emplace(number, *this, number, host);
   }
-  const FilmRecord film{FilmId("film"),
-                        "film",
-                        FilmState::ready,
-                        ProfileId("profile"),
+  const FilmRecord film{{FilmId("film"), "film", FilmState::ready, ProfileId("profile")},
                         {{.frame_count = 300 * 48}, UniformFilm(1).media.info.renditions}};
   cluster.run_task(0, cluster.get_host(0).catalogue.add_film(film, make_test_torrent("film")));
   cluster.time.advance(2s);

@@ -76,9 +76,10 @@ TEST_F(HealthCollectorTest, FilmsAtRiskAreProblemsForCallersThatKnowThem) {
   EXPECT_EQ(report.counts.at("film_degraded"), 30);
   EXPECT_EQ(report.counts.at("film_not_kept"), 2);
 
-  const Json request_of_0_2_0 = {{"hosts", {get_host_id(1)}}, {"forgotten_host", nullptr}};
-  const Json reply = run_task(
-      0, get_host(0).rpc->call(get_host_id(1), RpcMethod<Json, Json>{"edge.collect_health"}, request_of_0_2_0));
+  const Json request = HealthRequest{.hosts = {get_host_id(1)},
+                                     .known_kind_count = static_cast<std::size_t>(ProblemKind::film_incomplete)};
+  const Json reply =
+      run_task(0, get_host(0).rpc->call(get_host_id(1), RpcMethod<Json, Json>{"edge.collect_health"}, request));
   EXPECT_THAT(reply.at("problems"), IsEmpty());
 }
 
@@ -89,11 +90,9 @@ TEST_F(HealthCollectorTest, PreparationWithoutProgressIsAProblem) {
   FakeOwner owner(host.loop, state);
   const PreparationRunner runner(host.loop, get_host_id(0), host.membership, host.catalogue, owner);
   const ScopeExit on_exit([&host] { host.loop.shut_down(); });
-  const FilmRecord film{.id = FilmId("film"),
-                        .state = FilmState::ready,
-                        .profile = profile,
-                        .info = UniformFilm().media.info,
-                        .preparation = Preparation()};
+  const FilmRecord film{
+      {.id = FilmId("film"), .state = FilmState::ready, .profile = profile, .preparation = Preparation()},
+      UniformFilm().media.info};
   run_task(0, host.catalogue.add_film(film, make_test_torrent("film")));
   const auto list_problems_after = [&](Duration duration) {
     time.advance(duration);

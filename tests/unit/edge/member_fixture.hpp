@@ -27,7 +27,7 @@ struct MemberTest : AccessTest {
   /// default.
   void add_film(const std::string& id, const std::string& title, const std::vector<std::string>& languages = {"eng"}) {
     Catalogue& catalogue = cluster.get_host(0).catalogue;
-    FilmRecord film{FilmId(id), title, FilmState::ready, ProfileId("profile"),
+    FilmRecord film{{FilmId(id), title, FilmState::ready, ProfileId("profile")},
                     catalogue.find_film(FilmId("film"))->info};
     std::erase_if(film.info.renditions, [](const Rendition& track) { return track.kind != RenditionKind::video; });
     for (const RenditionKind kind : {RenditionKind::audio, RenditionKind::subtitles}) {

@@ -97,7 +97,7 @@ Task<> HistoryFleets::Host::index_films() {
       if (record->state == FilmState::indexing &&
           find_film_owner(cluster.get_membership(), *record) == rpc->get_local_host() &&
           indexed_films.insert(film).second) {
-        loop.spawn(index_film(record));
+        loop.spawn(index_film(catalogue.find_film(film)));
       }
     }
     co_await loop.sleep_for(indexing_interval);

@@ -193,7 +193,7 @@ TEST(UnidentifiedCopyTest, ChunksAreNotServedIfAnotherChoiceOfFilesHasTheirSize)
   presave_segment(fleets.get_data_directory(0), key, make_source_bytes(film, 0, sources[1].appended_file_indexes));
   fleets.start_host(0);
   HistoryFleets::Host& host = fleets.hosts.at(0);
-  FilmRecord record{film, "Title", FilmState::ready, ProfileId("profile"), UniformFilm(1).media.info};
+  FilmRecord record{{film, "Title", FilmState::ready, ProfileId("profile")}, UniformFilm(1).media.info};
   record.source = sources[0];
 
   fleets.time.run_task(host.loop,

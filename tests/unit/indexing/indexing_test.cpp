@@ -59,7 +59,7 @@ struct IndexingTest : RealTimeTest {
   FakeFilmSource& add_film(const FilmId& id, const std::string& source_content, const std::string& magnet = "") {
     swarm.sources[id] = std::make_shared<FakeFilmSource>(loop, source_content, metainfo);
     run_until_complete(
-        loop, catalogue.add_film({.id = id, .profile = profile}, {magnet.empty() ? metainfo : Bytes(), magnet}));
+        loop, catalogue.add_film({{.id = id, .profile = profile}}, {magnet.empty() ? metainfo : Bytes(), magnet}));
     return *swarm.sources[id];
   }
 

@@ -77,7 +77,7 @@ Task<> SharedCatalogue::modify_film(FilmId film, std::function<bool(FilmRecord&)
   if (!films_.contains(film)) {
     throw make_missing_film_error(film);
   }
-  if (FilmRecord record = *films_.at(film); modify(record)) {
+  if (FilmRecord record = *find_film(film); modify(record)) {
     put_film(record);
   }
   co_return;
@@ -203,7 +203,7 @@ FilmId LibraryFleet::make_torrent(std::int64_t size, const std::vector<std::int6
 }
 
 FilmId LibraryFleet::add_film(const FilmId& film) {
-  FilmRecord record{film, "Title", FilmState::ready, profile};
+  FilmRecord record{{film, "Title", FilmState::ready, profile}};
   record.info = UniformFilm(1).media.info;
   record.source = {.size = std::ssize(torrents.at(film).files.front())};
   catalogue.put_film(record);

@@ -22,6 +22,9 @@ class SharedCatalogue final : public Catalogue {
   void change_entry(const FilmId& film, const std::function<void(FilmEntry&, const CommandId&)>& apply);
 
   const Films& get_films() const override { return films_; }
+  std::shared_ptr<const FilmRecord> find_film(const FilmId& film) const override {
+    return std::static_pointer_cast<const FilmRecord>(find_summary(film));
+  }
   Task<std::shared_ptr<const FilmRecord>> fetch_film(FilmId film) override;
   std::shared_ptr<const FilmEntry> find_entry(const FilmId& film) const override {
     return entries_.contains(film) ? entries_.at(film) : nullptr;

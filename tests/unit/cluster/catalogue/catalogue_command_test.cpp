@@ -14,7 +14,7 @@ struct CatalogueCommandTest : CatalogueFixture {};
 
 TEST_F(CatalogueCommandTest, EpisodeOfAnEarlierRequestStaysRemoved) {
   start_with_film(1);
-  const FilmRecord episode{.id = FilmId("film-1"), .addition_version = get_record(0).addition_version};
+  const FilmRecord episode{{.id = FilmId("film-1"), .addition_version = get_record(0).addition_version}};
   const auto add_episode = [&] { run_task(0, get_host(0).catalogue.add_film(episode, make_test_torrent("film"))); };
   add_episode();
   EXPECT_THAT(list_films(0), ElementsAre("film", "film-1"));
@@ -32,7 +32,7 @@ TEST_F(CatalogueCommandTest, RemovalOfAPackEndsTheAdditionOfEpisodesForEarlierRe
   for (const int number : {0, 1}) {
     Catalogue& catalogue = get_host(number).catalogue;
     add_film(number, "film");
-    FilmRecord episode{.id = FilmId("film-1"), .addition_version = get_record(number).addition_version};
+    FilmRecord episode{{.id = FilmId("film-1"), .addition_version = get_record(number).addition_version}};
     remove_film(number, "film");
     run_task(number, catalogue.remove_film(film, {.ends_episodes = true}));
     add_film(number, "film");
@@ -49,7 +49,7 @@ TEST_F(CatalogueCommandTest, RemovalOfAPackEndsTheAdditionOfEpisodesForEarlierRe
 TEST_F(CatalogueCommandTest, RemovedRequestAddsNoTrackerToAnEpisodeThatWasAddedAgain) {
   start_with_film(1);
   Catalogue& catalogue = get_host(0).catalogue;
-  const FilmRecord episode{.id = FilmId("film-1"), .addition_version = get_record(0).addition_version};
+  const FilmRecord episode{{.id = FilmId("film-1"), .addition_version = get_record(0).addition_version}};
   run_task(0, catalogue.remove_film(film, {.ends_episodes = true}));
   add_film(0, "film-1");
   const Json expected = run_task(0, export_catalogue_page(catalogue, {}));
@@ -63,7 +63,7 @@ TEST_F(CatalogueCommandTest, RemovedRequestAddsNoTrackerToAnEpisodeThatWasAddedA
 
 TEST_F(CatalogueCommandTest, EpisodeIsNotWrittenIfItsPackIsRemovedWhileItsTorrentIsSaved) {
   start_with_film(3);
-  const FilmRecord episode{.id = FilmId("film-1"), .addition_version = get_record(0).addition_version};
+  const FilmRecord episode{{.id = FilmId("film-1"), .addition_version = get_record(0).addition_version}};
   // The addition of a large torrent waits for this host.
   set_isolated(2, true);
   const Future<> addition =
@@ -210,7 +210,7 @@ TEST_F(CatalogueCommandTest, KeepAndNewTrackersSurviveACrashWithoutEtcd) {
     torrent.metainfo = {};
     run_task(0, number % 2 == 0
                     ? catalogue.modify_film(id, [](FilmRecord& record) { return record.set_keep(true); }, {})
-                    : catalogue.add_film({.id = id}, torrent));
+                    : catalogue.add_film({{.id = id}}, torrent));
   }
   time.advance(1s);
   const Json expected = run_task(0, export_catalogue_page(get_host(0).catalogue, {}));
@@ -228,7 +228,7 @@ TEST_F(CatalogueCommandTest, MoveRestartsAPreparationOfAllRenditionsThatHasFaile
     record.preparation = Preparation{.failure = Error(ErrorCode::disk_full, "the film does not fit").to_json()};
   });
 
-  run_task(0, move_film_to_profile(get_host(0).catalogue, get_record(0), {.profile = ProfileId("next")}));
+  run_task(0, move_film_to_profile(get_host(0).catalogue, get_record(0), {{.profile = ProfileId("next")}}));
 
   EXPECT_EQ(Json(get_record(0).preparation), Json(Preparation()));
 }

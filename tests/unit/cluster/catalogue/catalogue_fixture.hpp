@@ -60,7 +60,7 @@ struct CatalogueFixture : testing::Test, TestFleet {
     return run_task(number, restore_catalogue_entry(get_host(number).catalogue, exported));
   }
 
-  FilmRecord get_record(int number) { return *get_host(number).catalogue.get_films().at(film); }
+  FilmRecord get_record(int number) { return *get_host(number).catalogue.find_film(film); }
   FilmEntry get_entry(int number) { return *get_host(number).catalogue.find_entry(film); }
 
   /// Expects that every host and etcd have the same entry, and that no host writes it again.

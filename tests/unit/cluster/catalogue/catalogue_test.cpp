@@ -16,12 +16,12 @@ using testing::IsEmpty;
 
 struct CatalogueTest : testing::Test, TestFleet {
   void mark_ready(int number, const std::string& film, std::optional<TorrentDescription> torrent = std::nullopt) {
-    const FilmRecord record{FilmId(film), "Title", FilmState::ready, ProfileId("profile"), UniformFilm().media.info};
+    const FilmRecord record{{FilmId(film), "Title", FilmState::ready, ProfileId("profile")}, UniformFilm().media.info};
     run_task(number, get_host(number).catalogue.update_film(record, std::move(torrent)));
   }
 
   FilmRecord get_record(int number, const std::string& film) {
-    return *get_host(number).catalogue.get_films().at(FilmId(film));
+    return *get_host(number).catalogue.find_film(FilmId(film));
   }
 
   std::vector<Json> export_catalogue(int number) {
@@ -156,15 +156,31 @@ TEST_F(CatalogueTest, ReplicaWritesOneShardASecondDuringABulkImport) {
   EXPECT_EQ(start_host(0).catalogue.get_films().size(), 200);
 }
 
+TEST_F(CatalogueTest, RecordStaysInMemoryOnlyWhileItIsHeld) {
+  start_hosts(1);
+  Catalogue& catalogue = get_host(0).catalogue;
+  add_film(0, "held");
+  add_film(0, "unused");
+  const std::shared_ptr<const FilmRecord> held = catalogue.find_film(FilmId("held"));
+  const std::weak_ptr<const FilmRecord> unused = catalogue.find_film(FilmId("unused"));
+
+  time.advance(1min);
+
+  EXPECT_TRUE(unused.expired());
+  EXPECT_EQ(catalogue.find_film(FilmId("held")), held);
+  EXPECT_EQ(catalogue.find_film(FilmId("unused"))->title, "Title");
+}
+
 TEST_F(CatalogueTest, TitleOrderFollowsUpdatesAndRemovals) {
   start_hosts(1);
   Catalogue& catalogue = get_host(0).catalogue;
+  EXPECT_THAT(catalogue.get_films_by_title(), IsEmpty());
   for (const auto& [film, title] : std::map<std::string, std::string>{{"a", "Z"}, {"b", "Y"}, {"c", "Y"}, {"d", "X"}}) {
     add_film(0, film);
-    run_task(0, catalogue.update_film({FilmId(film), title}, std::nullopt));
+    run_task(0, catalogue.update_film({{FilmId(film), title}}, std::nullopt));
   }
   remove_film(0, "d");
-  const auto find_film = [&](const char* film) { return catalogue.find_film(FilmId(film)); };
+  const auto find_film = [&](const char* film) { return catalogue.find_summary(FilmId(film)); };
   EXPECT_THAT(catalogue.get_films_by_title(), ElementsAre(find_film("b"), find_film("c"), find_film("a")));
 }
 
@@ -324,11 +340,11 @@ TEST_F(CatalogueTest, MovingAFilmIndexesItAgainAndSharesNoSegments) {
   mark_ready(0, "film");
   SegmentKey key = make_test_key(0);
   publish_segment(0, key);
-  run_task(0, move_film_to_profile(get_host(0).catalogue, get_record(0, "film"), {.profile = key.track.profile}));
+  run_task(0, move_film_to_profile(get_host(0).catalogue, get_record(0, "film"), {{.profile = key.track.profile}}));
   EXPECT_EQ(get_record(0, "film").state, FilmState::ready);
 
   key.track.profile = ProfileId("next");
-  run_task(0, move_film_to_profile(get_host(0).catalogue, get_record(0, "film"), {.profile = key.track.profile}));
+  run_task(0, move_film_to_profile(get_host(0).catalogue, get_record(0, "film"), {{.profile = key.track.profile}}));
   time.advance(1s);
   EXPECT_EQ(get_record(1, "film").state, FilmState::indexing);
   EXPECT_EQ(get_record(1, "film").profile, key.track.profile);

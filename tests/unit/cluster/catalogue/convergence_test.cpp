@@ -120,7 +120,7 @@ TEST_P(DataLossTest, ConcurrentTrackersAreMerged) {
   start_with_film(1);
   const auto restore_etcd = etcd.save_snapshot();
   const auto add_tracker = [&](int number, const std::string& tracker) {
-    run_task(number, get_host(number).catalogue.add_film({film}, make_test_torrent("film", 100, tracker)));
+    run_task(number, get_host(number).catalogue.add_film({{film}}, make_test_torrent("film", 100, tracker)));
   };
   add_tracker(0, "http://first.test/announce");
   stop_hosts();

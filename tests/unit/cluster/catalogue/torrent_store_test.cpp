@@ -16,7 +16,7 @@ const std::string passkey = "0123456789abcdef0123456789abcdef";
 
 struct TorrentStoreTest : testing::Test, TestFleet {
   void add_torrent(int number, const TorrentDescription& torrent) {
-    run_task(number, get_host(number).catalogue.add_film({film}, torrent));
+    run_task(number, get_host(number).catalogue.add_film({{film}}, torrent));
   }
 
   TorrentDescription load_torrent(int number) {

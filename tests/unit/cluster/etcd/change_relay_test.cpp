@@ -94,6 +94,23 @@ TEST_F(ChangeRelayTest, RelayThatStartsAfterARestoreResetsTheFollower) {
   }
 }
 
+TEST_F(ChangeRelayTest, WriteThatReusesARevisionAfterARestoreReachesTheFollower) {
+  write_key("a", "old");
+  follow_changes();
+  const std::function<void()> restore_snapshot = etcd_.save_snapshot();
+  write_key("a", "lost");
+  follow_changes();
+
+  restore_snapshot();
+  write_key("b", "missed");
+  write_key("a", "new");
+  time_.run_task(relay_->loop, relay_->client->write_key({"unrelated", "value"}));
+
+  follow_changes();
+  follow_changes();
+  EXPECT_EQ(values_, (Values{{"a", "new"}, {"b", "missed"}}));
+}
+
 TEST_F(ChangeRelayTest, CompactionAndARestartOfTheRelayResetNoFollower) {
   change_keys_after_snapshot();
   etcd_.set_available(false);
