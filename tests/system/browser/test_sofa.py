@@ -46,6 +46,7 @@ def test_old_tv_pairs_finds_a_film_and_plays_it_with_a_remote_control(host, film
         tv.press_key("Return")
         code = tv.wait_for("document.querySelector('.pairing-code')?.textContent")
         tv.wait_for("document.querySelector('.qr-code').naturalWidth > 0")
+        tv.wait_for("document.querySelector('.pairing-code').getBoundingClientRect().bottom < innerHeight")
         tv.save_screenshot("pairing")
         device = call_as_member(host, token, "POST", "/v1/pairings/approve", json={"code": code})
 

@@ -1,5 +1,5 @@
 import type { JSX } from "preact";
-import { useEffect, useState } from "preact/hooks";
+import { useEffect, useRef, useState } from "preact/hooks";
 import { renderSVG } from "uqr";
 
 import { callApi, PlayheadError, retryRequest } from "../../library/api.js";
@@ -50,6 +50,10 @@ function PairingCode({ onToken }: { onToken: (token: string) => void }): JSX.Ele
     );
     return () => pairing.abort();
   }, []);
+  const output = useRef<HTMLOutputElement>(null);
+  useEffect(() => {
+    output.current?.scrollIntoView({ block: "center" });
+  }, [code]);
   if (error || !code) {
     return error ? <ErrorMessage message={describeError(error)} /> : <p class="muted">Getting a code…</p>;
   }
@@ -58,7 +62,9 @@ function PairingCode({ onToken }: { onToken: (token: string) => void }): JSX.Ele
     <>
       <img class="qr-code" src={`data:image/svg+xml,${encodeURIComponent(image)}`} alt="QR code" />
       <p class="muted">On a phone or computer that is signed in, scan this, or open “Devices” and enter:</p>
-      <output class="pairing-code">{code}</output>
+      <output ref={output} class="pairing-code">
+        {code}
+      </output>
     </>
   );
 }
