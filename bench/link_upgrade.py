@@ -47,7 +47,7 @@ def main() -> None:
         film = make_sample_film(environment.directory / "film.mkv", FILM_DURATION_S, "320x180")
         film_id = cluster.add_film(environment.start_swarm(film.path, throughput_ratio=100).torrent_path)
         path = f"/v1/films/{film_id}"
-        wait_until(lambda: cluster.hosts[0].call_api("GET", path)["source"]["state"] == "kept", "the kept film")
+        wait_until(lambda: bool(cluster.hosts[0].call_api("GET", path)["source"]["state"] == "kept"), "the kept film")
         getters = []
         for player, rendition in cases:
             body = {"film_id": film_id, "rendition": rendition, "plain": True}
