@@ -407,15 +407,16 @@ def make_sites_restart(rng: random.Random, host_count: int) -> Json:
     return make_sites(rng, host_count) | {"faults": [make_action(40, "restart_hosts", interval_s=180 / host_count)]}
 
 
-def make_sites_resize(rng: random.Random, host_count: int, fault_type: str) -> Json:
+def make_sites_resize(rng: random.Random, host_count: int, fault_type: str, **fields: Any) -> Json:
     """The second half of the hosts starts or stops within 90 s. The viewers are those of the smaller fleet."""
     hosts = list(range(host_count, 2 * host_count))
-    fault = make_action(50, fault_type, hosts=hosts, interval_s=90 / host_count)
+    fault = make_action(50, fault_type, hosts=hosts, interval_s=90 / host_count, **fields)
     return make_sites(rng, 2 * host_count, host_count) | {"faults": [fault]}
 
 
 def list_generators(host_count: int) -> dict[str, Callable[[random.Random], Json]]:
     within_budget, over_budget = ["720p", "720p", "480p"], ["480p", "480p", "360p", "480p", "360p"]
+    half_count = (host_count + 1) // 2
     competition = {"throughput_ratio": 16, "seeder_fraction": 1, "upload_slots": 4, "leecher_count": 7}
     return {
         "stray-probes": make_stray_probes,
@@ -451,8 +452,9 @@ def list_generators(host_count: int) -> dict[str, Callable[[random.Random], Json
         "sites-power-loss": partial(make_sites_outage, host_count=host_count, loses_power=True),
         "sites-slow": partial(make_sites_slow, host_count=host_count),
         "sites-restart": partial(make_sites_restart, host_count=host_count),
-        "sites-doubling": partial(make_sites_resize, host_count=(host_count + 1) // 2, fault_type="start_hosts"),
-        "sites-halving": partial(make_sites_resize, host_count=(host_count + 1) // 2, fault_type="stop_hosts"),
+        "sites-doubling": partial(make_sites_resize, host_count=half_count, fault_type="start_hosts"),
+        "sites-halving": partial(make_sites_resize, host_count=half_count, fault_type="stop_hosts", retires=True),
+        "sites-shutdown": partial(make_sites_resize, host_count=half_count, fault_type="stop_hosts"),
     }
 
 

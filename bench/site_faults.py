@@ -44,7 +44,7 @@ class Figure:
 
 def write_workload(name: str, seed: int, host_count: int, directory: Path) -> Json:
     """A fleet that is doubled or halved has host_count hosts at its smallest."""
-    is_resized = name in ("sites-doubling", "sites-halving")
+    is_resized = name in ("sites-doubling", "sites-halving", "sites-shutdown")
     generate = list_generators(2 * host_count if is_resized else host_count)[name]
     workload = {"name": name, "seed": seed, **generate(random.Random(seed))}
     (directory / "workload.json").write_text(json.dumps(workload))

@@ -140,6 +140,9 @@ Task<> FaultInjector::apply_host_fault(Fault fault, int host_index) {
   } else if (fault.type == FaultType::slow_host) {
     co_await slow_host(fault, host_index);
   } else if (fault.type == FaultType::restart_hosts || fault.type == FaultType::stop_hosts) {
+    if (fault.retires) {
+      co_await targets_.fleet.get_admin_client().retire_host(hosts_[host_index].url, hosts_[host_index].id);
+    }
     co_await hosts_[host_index].process->terminate(targets_.loop);
     if (fault.restart_after_s) {
       co_await targets_.loop.sleep_for(from_seconds(*fault.restart_after_s));

@@ -1,10 +1,14 @@
 #include "sim/fleet/admin_client.hpp"
 
+#include "net/url.hpp"
+
 namespace playhead::sim {
 namespace {
 
 constexpr Duration metrics_timeout = 5s;
 constexpr Duration index_timeout = 3min;
+/// That of `playhead retire`.
+constexpr Duration retirement_poll_interval = 1s;
 
 }  // namespace
 
@@ -33,6 +37,13 @@ Task<FilmId> AdminClient::add_film(std::string url, std::string metainfo) {
     film = co_await call_api({.target = fmt::format("{}/v1/films/{}", url, id)}, deadline);
   }
   co_return id;
+}
+
+Task<> AdminClient::retire_host(std::string url, HostId host) {
+  const HttpRequest request{"POST", fmt::format("{}/v1/hosts/{}/retire", url, encode_url_component(host.value))};
+  while (!(co_await call_api(request, no_deadline)).at("is_complete").get<bool>()) {
+    co_await loop_.sleep_for(retirement_poll_interval);
+  }
 }
 
 Task<Json> AdminClient::call_api(HttpRequest request, TimePoint deadline) {

@@ -13,6 +13,8 @@ class AdminClient {
   Task<std::optional<double>> read_metric(std::string url, std::string name);
   /// Returns the film's id once the film is indexed.
   Task<FilmId> add_film(std::string url, std::string metainfo);
+  /// Returns once `host` can be switched off.
+  Task<> retire_host(std::string url, HostId host);
 
  private:
   /// Retries until `deadline`.

@@ -294,6 +294,7 @@ class WorkloadReader {
     if (fault.type == FaultType::restart_hosts) {
       node.read_optional_number("restart_after_s", fault.restart_after_s.emplace(), 0, max_time_s);
     }
+    fault.retires = fault.type == FaultType::stop_hosts && node.read_flag("retires");
     const double interval_s = node.get_member("interval_s").get_number(0, max_time_s);
     std::vector<Fault> faults;
     for (const int host : hosts) {

@@ -170,6 +170,8 @@ struct Fault {
   double fraction = 0;
   /// The hosts of a stopped site restart instead of continuing.
   bool loses_power = false;
+  /// A host of `stop_hosts` is stopped only once its retirement is complete.
+  bool retires = false;
   SlowCause cause = SlowCause::cpu;
   double run_fraction = 0.05;
   double sync_delay_s = 2;

@@ -207,7 +207,14 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
                                  .member_name = member_name.size() <= max_member_name_size ? member_name : "",
                                  .token_issued_at_s = request.claims.issued_at_s,
                                  .device = request.claims.device});
+  // A client that has given up opens again. In an overload, its abandoned viewings would multiply the load.
+  if (request.disconnected.stop_requested()) {
+    throw Error(ErrorCode::cancelled, "the client has disconnected");
+  }
   co_await generations_.open(id, statement, assignment.restate_token, has_played);
+  if (request.disconnected.stop_requested()) {
+    co_await generations_.close(id);
+  }
   log_info(
       "viewing_opened",
       {{"viewer", id.key}, {"member", id.claims.member_name}, {"film", film_id}, {"is_link", id.claims.is_link()}});
@@ -244,6 +251,11 @@ Task<HttpResponse> ViewingApi::accept_statement(const ApiRequest& request) {
   const RequestBody body(request.http.body);
   const Statement statement = parse_statement(body, film->info);
   limit_statement_rate(id);
+  if (should_reopen(id)) {
+    viewings_.close_viewing(id);
+    viewings_.forward_close(id);
+    throw Error(ErrorCode::viewing_closed, "most of the viewing's hosts are leaving the fleet; open a new viewing");
+  }
   if (should_move(id)) {
     throw Error(ErrorCode::draining, "this host is stopping or slow; continue at the next of base_urls");
   }
@@ -266,7 +278,7 @@ Task<HttpResponse> ViewingApi::close_viewing(const ApiRequest& request) {
 Task<> ViewingApi::wait_for_viewers_to_move() const {
   const TimePoint deadline = loop_.now() + options_.drain_timeout;
   const auto has_yet_to_move = [this](const auto& entry) {
-    return entry.second->is_attached && should_move(entry.second->id);
+    return entry.second->is_attached && (should_move(entry.second->id) || should_reopen(entry.second->id));
   };
   while (loop_.now() < deadline && std::ranges::any_of(viewings_.get_viewings(), has_yet_to_move)) {
     co_await loop_.sleep_for(drain_poll_interval);
@@ -304,6 +316,17 @@ bool ViewingApi::should_move(const ViewingId& id) const {
            return is_serving_viewers(membership_, host) &&
                   membership_.get_hosts().at(host).public_url != local.public_url;
          });
+}
+
+/// Otherwise the player would learn that the majority is gone only from seconds of failures.
+bool ViewingApi::should_reopen(const ViewingId& id) const {
+  const auto& hosts = membership_.get_hosts();
+  const auto is_leaving = [&](const HostId& host) {
+    return hosts.contains(host) ? hosts.at(host).is_draining
+                                : membership_.may_be_former_host(host) && !membership_.get_lost_hosts().contains(host);
+  };
+  return !id.claims.is_link() && 2 * std::ranges::count_if(id.claims.hosts, is_leaving) > std::ssize(id.claims.hosts) &&
+         !is_leaving(membership_.rank_hosts(id.key.value, 1).front());
 }
 
 void ViewingApi::limit_statement_rate(const ViewingId& id) const {

@@ -45,6 +45,8 @@ class ViewingApi {
  private:
   void refuse_if_in_minority(const ViewingId& id) const;
   bool should_move(const ViewingId& id) const;
+  /// Returns whether most of the viewing's hosts are draining or have drained, and another host can open a viewing.
+  bool should_reopen(const ViewingId& id) const;
   void limit_statement_rate(const ViewingId& id) const;
   std::vector<std::string> list_base_urls(const ViewingId& id) const;
 

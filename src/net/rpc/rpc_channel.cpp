@@ -6,6 +6,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/read.hpp>
 #include <boost/beast/http/write.hpp>
+#include <netinet/tcp.h>
 
 #include "core/future.hpp"
 #include "core/metrics.hpp"
@@ -16,7 +17,9 @@
 namespace playhead {
 namespace {
 
-constexpr Duration handshake_timeout = 3s;
+constexpr Duration connect_timeout = 3s;
+/// A host that has accepted the connection and is only slow would get the same work again with each new attempt.
+constexpr Duration handshake_timeout = 30s;
 constexpr auto tls_protocol_name = "playhead-tls";
 /// The kernel adds the measured round trip to it.
 constexpr Duration min_retransmission_timeout = 20ms;
@@ -31,9 +34,7 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
       : loop_(loop), socket_(loop.get_io_context()), callbacks_(std::move(callbacks)) {}
 
   void start(Task<> handshake) {
-    handshake_timer_ = loop_.schedule(loop_.now() + handshake_timeout, [this] {
-      shared_from_this()->fail(Error(ErrorCode::timeout, "the handshake timed out"));
-    });
+    set_handshake_timeout(connect_timeout);
     loop_.spawn(report_failure_of(receive_frames(std::move(handshake)), shared_from_this()));
   }
 
@@ -54,7 +55,13 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
     }
   }
 
-  bool is_established() const { return transport_ != nullptr; }
+  bool is_retransmitting() {
+    tcp_info info{};
+    socklen_t size = sizeof(info);
+    // The call fails while a host name is being resolved.
+    return ::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+           info.tcpi_state == TCP_ESTABLISHED && info.tcpi_retransmits > 0;
+  }
 
   bool send(RpcFrame frame) {
     static auto& message_counter = get_counter("playhead_rpc_messages_total", "Messages sent to other hosts.");
@@ -83,6 +90,7 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
                           {"upgrade", fmt::format("{}, websocket", tls_protocol_name)}});
     co_await connect_socket(socket_, parse_host_port(host.value));
     check_open();
+    set_handshake_timeout(handshake_timeout);
     limit_retransmission_delay(socket_, min_retransmission_timeout);
     co_await beast::http::async_write(socket_, make_beast_request(offer), asio::use_awaitable);
     beast::flat_buffer buffer;
@@ -113,6 +121,7 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
     // The HTTP server has set a limit, which costs a wake-up for each part of a payload.
     limit_unsent_bytes(socket_, 0);
     check_open();
+    set_handshake_timeout(handshake_timeout);
     if (acceptance.tls_key.empty()) {
       transport_ = co_await accept_in_plaintext(socket_, std::move(request), std::move(acceptance.reply_headers));
       co_return;
@@ -146,6 +155,12 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
     if (callbacks) {
       callbacks->on_failure(error);
     }
+  }
+
+  void set_handshake_timeout(Duration timeout) {
+    handshake_timer_ = loop_.schedule(loop_.now() + timeout, [this] {
+      shared_from_this()->fail(Error(ErrorCode::timeout, "the handshake timed out"));
+    });
   }
 
   void check_open() const {
@@ -205,7 +220,7 @@ RpcChannel::RpcChannel(EventLoop& loop, FileDescriptor socket, const HttpRequest
 
 RpcChannel::~RpcChannel() { stream_->close(); }
 
-bool RpcChannel::is_established() const { return stream_->is_established(); }
+bool RpcChannel::is_retransmitting() const { return stream_->is_retransmitting(); }
 
 Task<> RpcChannel::wait_until_sent(TimePoint deadline) const { return Stream::wait_until_sent(stream_, deadline); }
 

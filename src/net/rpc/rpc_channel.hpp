@@ -24,7 +24,8 @@ class RpcChannel {
   RpcChannel& operator=(const RpcChannel&) = delete;
   ~RpcChannel();
 
-  bool is_established() const;
+  /// Returns whether the other machine has not acknowledged a packet that TCP has had to resend.
+  bool is_retransmitting() const;
   /// Returns false, and drops `frame`, if the send queue is full.
   bool send(RpcFrame frame);
   /// Returns once the kernel has taken every queued frame, the channel has closed, or `deadline` has passed. After such

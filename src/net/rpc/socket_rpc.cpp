@@ -16,7 +16,10 @@ constexpr Duration outgoing_idle_timeout = 4min;
 /// Longer, so that the caller closes first and no call races with the close. It removes callers that lost power.
 constexpr Duration incoming_idle_timeout = 5min;
 /// After a timeout with this much silence, later calls reconnect instead of waiting for TCP's retransmission backoff.
-constexpr Duration silence_limit = 1s;
+constexpr Duration unacknowledged_silence_limit = 1s;
+/// The same if the other machine acknowledges the packets. Its process is then slow or stopped, and handshakes would
+/// add to its load (journal/retry-storms.md), unless a proxy in between has lost the connection.
+constexpr Duration acknowledged_silence_limit = 30s;
 /// One payload is sent while the previous one drains from its socket.
 constexpr std::size_t background_turn_count = 1;
 /// Bounds how long a host that does not read keeps the turn from the others. A payload on a saturated link must take
@@ -64,14 +67,18 @@ class SocketRpc::OutgoingConnection {
       pending_calls_.erase(call_id);
       if (!reply.is_ready()) {
         channel_.send({RpcFrame::Type::cancel, call_id});
-        const bool is_silent = loop_.now() >= deadline && loop_.now() - silence_limit >= silent_since_;
-        is_usable_ = is_usable_ && !(is_silent && channel_.is_established());
+        is_usable_ = is_usable_ && !(loop_.now() >= deadline && is_silent());
       }
     });
     co_return co_await reply.get(deadline, options.stop);
   }
 
  private:
+  bool is_silent() const {
+    const Duration limit = channel_.is_retransmitting() ? unacknowledged_silence_limit : acknowledged_silence_limit;
+    return loop_.now() - limit >= silent_since_;
+  }
+
   void on_frame(RpcFrame frame) {
     silent_since_ = no_deadline;
     const auto call = pending_calls_.find(frame.call_id);

@@ -251,5 +251,37 @@ TEST_F(GenerationRegisterTest, DrainEndsWhenTheViewerHasMoved) {
   EXPECT_TRUE(cluster.time.advance_until([&] { return drained.is_ready(); }, 100ms));
 }
 
+TEST_F(GenerationRegisterTest, ViewingIsClosedOnceMostOfItsHostsDrain) {
+  const auto begin_drain = [this](int host) {
+    cluster.run_task(host, cluster.get_host(host).cluster.begin_drain());
+    cluster.time.advance(1s);
+  };
+  begin_drain(viewing.hosts[1]);
+  EXPECT_EQ(send_statement(viewing, viewing.hosts[0]), "ok");
+  begin_drain(viewing.hosts[2]);
+  EXPECT_EQ(send_statement(viewing, viewing.hosts[0], immediately), "viewing_closed");
+  viewing = open_viewing(viewing.hosts[0]);
+  EXPECT_EQ(send_statement(viewing, viewing.hosts[0]), "ok");
+}
+
+TEST_F(GenerationRegisterTest, OpenWhoseClientDisconnectsAtAnyTimeLeavesNoPlayhead) {
+  std::set<bool> outcomes;
+  for (Duration delay{};; delay += 200us) {
+    owner.statements.clear();
+    owner.closed_viewers.clear();
+    const std::stop_source disconnection;
+    const auto response = start_request(0, make_open_request(), disconnection.get_token());
+    cluster.time.advance(delay);
+    if (response.is_ready()) {
+      break;
+    }
+    disconnection.request_stop();
+    cluster.time.advance(100ms);
+    ASSERT_EQ(owner.closed_viewers.empty(), owner.statements.empty()) << "delay " << delay / 1us << " us";
+    outcomes.insert(owner.statements.empty());
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
 }  // namespace
 }  // namespace playhead

@@ -1,5 +1,8 @@
 #include "net/rpc/socket_rpc.hpp"
 
+#include <linux/filter.h>
+#include <sys/socket.h>
+
 #include "core/hash.hpp"
 #include "core/scope_exit.hpp"
 #include "net/http/http_server.hpp"
@@ -14,7 +17,10 @@ class SocketRpcTest : public testing::Test {
  protected:
   SocketRpcTest() {
     server.start({.handle_request = std::bind_front(&SocketRpcTest::handle_request, this),
-                  .accept_upgrade = std::bind_front(&SocketRpc::accept_upgrade, &callee)});
+                  .accept_upgrade = [this](const HttpRequest& request, FileDescriptor socket) {
+                    accepted_descriptors.push_back(socket.get());
+                    callee.accept_upgrade(request, std::move(socket));
+                  }});
     callee.register_untyped_method("test.echo", &echo_payload);
     callee.register_untyped_method("test.hold", std::bind_front(&SocketRpcTest::hold_call, this));
   }
@@ -44,6 +50,12 @@ class SocketRpcTest : public testing::Test {
                                                         {.timeout = 1min, .stop = caller_stop.get_token()}));
   }
 
+  void expect_timeout(const std::string& method) {
+    EXPECT_THAT([&] { run_until_complete(loop, caller.call_untyped(callee.get_local_host(), method, {}, {1100ms})); },
+                throws_error(ErrorCode::timeout));
+  }
+
+  std::vector<int> accepted_descriptors;
   EventLoop loop;
   Secrets caller_secrets{{"old"}};
   Secrets callee_secrets{{"old"}};
@@ -96,6 +108,24 @@ TEST_F(SocketRpcTest, RethrowsTheRemoteError) {
 TEST_F(SocketRpcTest, CancellationReachesTheHandler) {
   EXPECT_THAT([&] { call("test.hold"); }, throws_error(ErrorCode::cancelled));
   EXPECT_NO_THROW(run_until_complete(loop, hold_ended.get(loop.now() + 1min)));
+}
+
+TEST_F(SocketRpcTest, TimeoutOfASlowCalleeOpensNoConnection) {
+  call("test.echo");
+  expect_timeout("test.hold");
+  caller_stop = {};
+  call("test.echo");
+  EXPECT_EQ(accepted_descriptors.size(), 1);
+}
+
+TEST_F(SocketRpcTest, ConnectionThatLosesAllPacketsIsReplacedAfterATimeout) {
+  call("test.echo");
+  sock_filter drop_packet{.code = BPF_RET | BPF_K, .k = 0};
+  const sock_fprog filter{.len = 1, .filter = &drop_packet};
+  ASSERT_EQ(::setsockopt(accepted_descriptors.at(0), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)), 0);
+  expect_timeout("test.echo");
+  call("test.echo");
+  EXPECT_EQ(accepted_descriptors.size(), 2);
 }
 
 TEST_F(SocketRpcTest, CallerLosesAccessWhenItsSecretIsRemoved) {
