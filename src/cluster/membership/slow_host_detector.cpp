@@ -3,7 +3,10 @@
 #include <numeric>
 #include <ranges>
 
+#include <fcntl.h>
+
 #include "core/cpu_time.hpp"
+#include "core/file.hpp"
 #include "core/metrics.hpp"
 
 namespace playhead {
@@ -20,7 +23,7 @@ constexpr std::size_t cpu = 0;
 constexpr std::size_t disk = 1;
 constexpr std::size_t network = 2;
 constexpr auto resources = std::to_array<Resource>({{"cpu", "it waits for a CPU for", 0.02},
-                                                    {"disk", "a write with fsync takes", 0.25},
+                                                    {"disk", "a write with fsync and a read take", 0.25},
                                                     {"network", "a call to another host takes", 0.02}});
 constexpr double outlier_ratio = 5;
 constexpr Duration comparison_interval = 1s;
@@ -47,6 +50,9 @@ SlowHostDetector::DiskProbe make_disk_probe(EventLoop& loop, Disk& disk, const s
     return run_blocking(loop, [&disk, path] {
       disk.write_file(path, {"\n"});
       disk.sync(path);
+      // The page is clean now, so this evicts it, and the read reaches the disk.
+      std::ignore = ::posix_fadvise(open_file(path, O_RDONLY).get(), 0, 0, POSIX_FADV_DONTNEED);
+      disk.read_file(path);
       disk.remove(path);
     });
   };

@@ -16,7 +16,7 @@ namespace playhead {
 /// each relapse.
 class SlowHostDetector {
  public:
-  /// Writes and syncs a small file.
+  /// Writes and syncs a small file, and reads it back past the page cache.
   using DiskProbe = std::function<Task<>()>;
   /// Gets each new value of HostInfo::slow_resource.
   using Announcer = std::function<void(std::string)>;

@@ -1,4 +1,7 @@
+#include <thread>
+
 #include "cluster/membership/slow_host_detector.hpp"
+#include "support/temporary_directory.hpp"
 #include "unit/cluster/site_network.hpp"
 
 namespace playhead {
@@ -61,7 +64,7 @@ TEST_F(SlowHostTest, EachSlowHostNamesItsOwnResourceAndNoPeerIsBlamed) {
   throttle_hosts({7}, 20s);
   EXPECT_THAT(list_slow_hosts(), ElementsAre(Pair(3, "disk"), Pair(5, "network"), Pair(7, "cpu")));
   EXPECT_THAT(detectors.at(3).describe_slowness(),
-              testing::StartsWith("disk: a write with fsync takes 2000 ms, against 0 ms"));
+              testing::StartsWith("disk: a write with fsync and a read take 2000 ms, against 0 ms"));
 
   sync_times.clear();
   network.set_added_delay({});
@@ -124,6 +127,21 @@ TEST_F(SlowHostTest, APauseAndAPartitionAreNoSlowness) {
   set_isolated(2, false);
   time.advance(30s);
   EXPECT_EQ(announcement_count, 0);
+}
+
+TEST(DiskProbeTest, LastsAsLongAsARead) {
+  struct SlowlyReadingDisk : Disk {
+    Bytes read_file(const std::filesystem::path& path) override {
+      std::this_thread::sleep_for(300ms);
+      return Disk::read_file(path);
+    }
+  } disk;
+  EventLoop loop;
+  const TemporaryDirectory directory;
+  const auto start_time = std::chrono::steady_clock::now();
+  run_until_complete(loop, make_disk_probe(loop, disk, directory.get_path())());
+  EXPECT_GE(std::chrono::steady_clock::now() - start_time, 300ms);
+  EXPECT_TRUE(std::filesystem::is_empty(directory.get_path()));
 }
 
 }  // namespace
