@@ -36,7 +36,9 @@ def make_title(index: int, film_count: int) -> str:
     is_episode = index < EPISODE_SHARE * film_count
     series, episode = divmod(index, EPISODES_PER_SERIES)
     name = " ".join(random.Random(-series if is_episode else index).choices(WORDS, k=3)).title()
-    return f"{name} {series} S{episode // 10 + 1:02}E{episode % 10 + 1}" if is_episode else f"{name} ({1930 + index % 95})"
+    return (
+        f"{name} {series} S{episode // 10 + 1:02}E{episode % 10 + 1}" if is_episode else f"{name} ({1930 + index % 95})"
+    )
 
 
 def get_film_id(index: int) -> str:
@@ -108,7 +110,9 @@ class Benchmark:
                 size = len(action().content)
                 durations_s.append(time.monotonic() - start_time)
             self.stop_path.touch()
-            print(f"{name}: {format_durations(durations_s)}, {size // 1000} kB; loop {format_durations(probes.result())}")
+            print(
+                f"{name}: {format_durations(durations_s)}, {size // 1000} kB; loop {format_durations(probes.result())}"
+            )
 
     def measure_listings(self, film_count: int) -> None:
         def measure_url(name: str, url: str, member: int | None = None, method: str = "GET") -> None:
@@ -162,7 +166,10 @@ def run_benchmark(environment: Environment, arguments: argparse.Namespace) -> No
     size_mb = sum(path.stat().st_size for path in host.data_directory.glob("members/*")) // 10**6
     print(f"restore of {arguments.members} members: {time.monotonic() - start_time:.0f} s, {size_mb} MB on a host")
     Benchmark(host, environment.directory, arguments.members, arguments.samples).measure_listings(arguments.films)
-    print("RSS in MB:", *(psutil.Process(other.pid).memory_info().rss // 10**6 for other in cluster.hosts))
+    for delay_s in (0, 65):
+        time.sleep(delay_s)
+        sizes_mb = [psutil.Process(other.pid).memory_info().rss // 10**6 for other in cluster.hosts]
+        print(f"RSS {delay_s} s later: {sizes_mb} MB; the first host has served the listings")
 
 
 def main() -> None:

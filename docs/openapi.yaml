@@ -531,7 +531,7 @@ paths:
               description: Exactly one of these.
               properties:
                 member: {type: string, description: "A `sub` claim. Ends the tokens issued so far, and their viewings and links."}
-                link: {type: string, description: Any URL of the link or viewing.}
+                link: {type: string, description: "Any URL of the link, viewing or device."}
                 key: {type: string, description: A `member_key` or `viewing_key` of GET /v1/viewings.}
             example: {member: ada}
       responses:

@@ -77,7 +77,9 @@ void add_access_commands(CLI::App& app) {
   subject.add_option("--member")
       ->description("End this member's tokens, viewings and links; a token that is issued later admits them again")
       ->type_name("NAME");
-  subject.add_option("--link")->description("End the link or viewing that this URL belongs to")->type_name("URL");
+  subject.add_option("--link")
+      ->description("End the link, viewing or device that this URL belongs to")
+      ->type_name("URL");
   subject.add_option("--key")
       ->description("End the link or viewing with this KEY in `playhead viewers`")
       ->type_name("KEY");

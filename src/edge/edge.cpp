@@ -29,6 +29,7 @@
 namespace playhead {
 namespace {
 
+constexpr Duration last_progress_timeout = 2s;
 constexpr Duration member_hand_over_timeout = 10s;
 constexpr const char* file_path = "/v1/viewings/{viewing_id}/original/{name}";
 constexpr const char* segment_path = "/v1/viewings/{viewing_id}/{rendition}/{segment}";
@@ -72,12 +73,15 @@ struct Edge::Parts {
     const auto with_move = [this](auto handler) {
       return bind_front(&LinkUpgrader::move_and_upgrade_or_handle, &link_upgrader, bind_front(handler, &media_api));
     };
+    const auto with_observer = [this](AccessControl::Handler handler) -> AccessControl::Handler {
+      return bind_front(&LinkObserver::observe_playlist, &link_observer, std::move(handler));
+    };
     const auto get_page = bind_front(&get_web_file, std::ref(host.loop), std::cref(host.options));
     const std::string viewing = "/v1/viewings/{viewing_id}";
     std::vector<Route> routes{
         {"GET", viewing + "/master.m3u8", anonymous,
          bind_front(&ContentSteering::redirect_or_handle, &steering,
-                    AccessControl::Handler(with_move(&MediaApi::get_master_playlist)))},
+                    with_observer(with_move(&MediaApi::get_master_playlist)))},
         {"GET", viewing + "/steering.json", anonymous, bind_front(&ContentSteering::get_steering_manifest, &steering)},
         {"GET", file_path, anonymous, bind_front(&FileApi::get_file, &file_api)},
         {"GET", viewing + "/original.m3u", anonymous, bind_front(&FileApi::get_link_file, &file_api)},
@@ -95,7 +99,8 @@ struct Edge::Parts {
         {"DELETE", viewing, anonymous, bind_front(&Parts::delete_viewing, this)},
         {"POST", "/v1/viewings", viewer, bind_front(&FileApi::open_viewing, &file_api)},
         {"GET", "/v1/viewings", admin, bind_front(&HealthApi::list_viewings, &health_api)},
-        {"POST", "/v1/revocations", admin, bind_front(&AccessApi::revoke_access, &access_api)},
+        {"POST", "/v1/revocations", admin,
+         member_routes.with_device_urls(bind_front(&AccessApi::revoke_access, &access_api))},
         {"GET", "/v1/revocations", admin, bind_front(&AccessApi::list_revoked_members, &access_api)},
         {"POST", "/v1/tokens", admin, bind_front(&AccessApi::issue_viewer_token, &access_api)},
         {"GET", "/v1/films", viewer, with_context(&list_films)},
@@ -170,9 +175,9 @@ struct Edge::Parts {
                      plain_links, steering,     rendition_filter};
   FileLinkAdapter file_links{host.loop, host.owners, host.read_stored,
                              viewings,  link_homes,  host.options.max_held_requests};
-  FileReadObserver file_reads{host.loop, link_homes, progress};
+  LinkObserver link_observer{host.loop, link_homes, progress};
   FileApi file_api{host.loop,   host.catalogue, host.indexes, host.options.hold_timeout,
-                   viewing_api, file_links,     file_reads};
+                   viewing_api, file_links,     link_observer};
   LinkUpgrader link_upgrader{host.loop, host.membership, host.catalogue, host.segments, host.indexes, host.secrets};
   AccessApi access_api{host.secrets, host.revocations, viewing_api};
   FilmApiContext film_context{host.loop,      host.rpc,      host.membership,
@@ -264,7 +269,7 @@ Task<> Edge::finish_streams() { return parts_->plain_links.finish_streams(parts_
 Task<> Edge::drain() { return parts_->viewing_api.wait_for_viewers_to_move(); }
 
 Task<> Edge::hand_over_member_state() {
-  co_await parts_->progress.save_all();
+  co_await parts_->progress.save_all(last_progress_timeout);
   co_await parts_->host.members.drain(member_hand_over_timeout);
 }
 

@@ -25,6 +25,10 @@ class MemberRoutes {
   explicit MemberRoutes(const Dependencies& edge) : edge_(edge) {}
 
   std::vector<Route> list_routes();
+  /// Extends the handler of POST /v1/revocations to a `link` that is a device's URL.
+  AccessControl::Handler with_device_urls(AccessControl::Handler revoke_access) {
+    return std::bind_front(&DeviceApi::revoke_url_or_handle, &device_api_, std::move(revoke_access));
+  }
 
  private:
   Dependencies edge_;

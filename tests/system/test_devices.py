@@ -23,16 +23,26 @@ def small_film(tmp_path_factory):
     return make_sample_film(tmp_path_factory.mktemp("film") / "Small.Film.2001.mkv", 300, "160x90")
 
 
-def call_as_member(host, method, path, **options):
-    headers = {"Authorization": f"Bearer {host.make_token('viewer', '--member', 'ada')}"}
-    return host.call_api(method, path, headers=headers, **options)
+@pytest.fixture
+def member(request):
+    """A name that no other test uses."""
+    return request.node.name
 
 
 @pytest.fixture
-def series_host(environment, small_film):
-    host = environment.start_host(X264_CONFIG | ON_DEMAND)
+def call_as_member(member):
+    def call_api(host, method, path, **options):
+        headers = {"Authorization": f"Bearer {host.make_token('viewer', '--member', member)}"}
+        return host.call_api(method, path, headers=headers, **options)
+
+    return call_api
+
+
+@pytest.fixture(scope="module")
+def series_host(module_environment, small_film):
+    host = module_environment.start_host(X264_CONFIG | ON_DEMAND)
     files = {f"Tom.&.Ann.S01E{episode}.mkv": small_film.path.read_bytes() for episode in (1, 2, 10)}
-    with seed_release(environment, "Tom.&.Ann.S01", files) as release:
+    with seed_release(module_environment, "Tom.&.Ann.S01", files) as release:
         host.add_film(release.torrent_path)
         for episode in host.call_api("GET", "/v1/films")["films"]:
             host.wait_until_indexed(episode["film_id"])
@@ -58,7 +68,11 @@ def decode_frames(url, *options):
     return sum(not line.startswith(b"#") for line in output.splitlines())
 
 
-def test_scan_with_probes_reads_no_film_and_logs_no_secret(series_host):
+def test_scan_with_probes_reads_no_film_and_logs_no_secret(series_host, member, call_as_member):
+    def list_viewers():
+        return {event["viewer"] for event in series_host.list_events("playhead_changed")}
+
+    earlier_viewers = list_viewers()
     url = call_as_member(series_host, "POST", "/v1/me/devices")["url"]
     files = list_files(url)
     names = [name.removeprefix(f"{url}Series/Tom%20%26%20Ann/") for name in files if "/Series/" in name]
@@ -66,14 +80,16 @@ def test_scan_with_probes_reads_no_film_and_logs_no_secret(series_host):
     for file_url, size in files.items():
         assert int(send_request("HEAD", file_url).headers["Content-Length"]) == size
         subprocess.run(["ffprobe", "-v", "quiet", file_url], check=False)
-    assert not series_host.list_events("viewing_opened") and not series_host.list_events("playhead_changed")
+    assert not series_host.list_events("viewing_opened", member=member)
+    assert list_viewers() == earlier_viewers
 
     assert decode_frames(send_request("GET", next(iter(files))).text.strip(), "-ss", "200") == 48
-    assert len(series_host.list_events("viewing_opened")) == 1 and series_host.list_events("playhead_changed")
+    (opened,) = series_host.list_events("viewing_opened", member=member)
+    assert list_viewers() - earlier_viewers == {opened["viewer"]}
     assert url.split("/")[-2] not in series_host.read_log()
 
 
-def test_stremio_client_accepts_the_addon_and_every_stream_plays(series_host):
+def test_stremio_client_accepts_the_addon_and_every_stream_plays(series_host, call_as_member):
     manifest_url = call_as_member(series_host, "POST", "/v1/me/devices")["manifest_url"]
     series_id = call_as_member(series_host, "GET", "/v1/titles")["items"][0]["series_id"]
     first_episode = call_as_member(series_host, "GET", f"/v1/series/{series_id}")["items"][0]
@@ -92,7 +108,7 @@ def test_stremio_client_accepts_the_addon_and_every_stream_plays(series_host):
     assert [decode_frames(stream["url"]) for stream in result["streams"]] == [48, 48, 48]
 
 
-def test_vlc_browses_the_tree_and_starts_at_the_position(series_host):
+def test_vlc_browses_the_tree_and_starts_at_the_position(series_host, member, call_as_member):
     url = call_as_member(series_host, "POST", "/v1/me/devices")["playlist_url"]
     film_id = series_host.call_api("GET", "/v1/films")["films"][1]["film_id"]
     call_as_member(series_host, "PUT", f"/v1/me/films/{film_id}", json={"position_s": 200})
@@ -100,10 +116,11 @@ def test_vlc_browses_the_tree_and_starts_at_the_position(series_host):
         # It descends into the first directory, which is "Continue watching".
         vlc.open_url(url, 0)
         assert wait_until(vlc.get_position_s, "VLC to report a position") >= 198
-    assert {event["film"] for event in series_host.list_events("viewing_opened")} == {film_id}
+    assert {event["film"] for event in series_host.list_events("viewing_opened", member=member)} == {film_id}
 
 
-def test_film_stopped_in_mpv_resumes_at_another_host_after_a_crash(environment, small_film):
+@pytest.mark.parametrize("link_name", ["original", "source.m3u8"])
+def test_film_stopped_in_mpv_resumes_at_another_host_after_a_crash(environment, small_film, call_as_member, link_name):
     cluster = environment.start_cluster(3, X264_CONFIG)
     film_id = cluster.add_film(environment.start_swarm(small_film.path, throughput_ratio=1000).torrent_path)
     url = call_as_member(cluster.hosts[0], "POST", "/v1/me/devices")["url"]
@@ -111,13 +128,13 @@ def test_film_stopped_in_mpv_resumes_at_another_host_after_a_crash(environment, 
     def get_position_s(host):
         return call_as_member(host, "GET", f"/v1/me/films/{film_id}")["position_s"]
 
-    # mpv reads the whole file into its cache at once, so only the clock tells where it is.
+    # mpv reads the whole film into its cache at once, so only the clock tells where it is.
     with closing(Mpv(environment.directory, [])) as mpv:
-        mpv.open_url(f"{url}play/{film_id}/original", 100)
+        mpv.open_url(f"{url}play/{film_id}/{link_name}", 100)
         wait_until(lambda: mpv.get_position_s() >= 115, "mpv to play 15 s")
         stopped_at_s = mpv.get_position_s()
     home = cluster.find_home(
-        send_request("GET", f"{url}play/{film_id}/original", allow_redirects=False).headers["Location"].split("/")[5]
+        send_request("GET", f"{url}play/{film_id}/{link_name}", allow_redirects=False).headers["Location"].split("/")[5]
     )
     home.kill()
     other = cluster.list_running_hosts()[0]

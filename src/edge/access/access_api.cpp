@@ -19,7 +19,8 @@ constexpr std::size_t max_subject_size = 16 * 1024;
 std::string parse_member_name(const RequestBody& body, std::size_t max_size) {
   std::string name = body.get_string("member");
   // A sign-in link or a token would revoke nobody, and be stored and logged. A JWT's first two parts begin with "eyJ".
-  if (name.find(".eyJ", name.find("eyJ")) != std::string::npos || name.find("/v1/viewings/") != std::string::npos) {
+  if (name.find(".eyJ", name.find("eyJ")) != std::string::npos || name.find("/v1/viewings/") != std::string::npos ||
+      find_device_secret(name)) {
     throw Error(ErrorCode::bad_request, "member contains a token or a link; give the member's name instead");
   }
   if (name.empty() || name.size() > max_size) {

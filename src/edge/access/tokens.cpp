@@ -99,6 +99,14 @@ TokenClaims verify_token(const Secrets& secrets, std::string_view token) {
   throw Error(ErrorCode::unauthorized, "invalid bearer token: it is not signed with HS256 by a key of this fleet");
 }
 
+std::optional<std::string> find_device_secret(std::string_view url) {
+  constexpr std::string_view prefix = "/d/";
+  const std::size_t offset = url.find(prefix);
+  url.remove_prefix(offset == std::string_view::npos ? url.size() : offset + prefix.size());
+  const std::string_view secret = url.substr(0, url.find_first_of("/?# \r\n"));
+  return secret.size() == device_secret_length ? std::optional<std::string>(secret) : std::nullopt;
+}
+
 AccountId identify_member(const TokenClaims& claims, std::string_view token) {
   const std::string name = claims.subject ? "sub " + *claims.subject : std::string(token);
   return AccountId(encode_base64url(compute_sha256(name).substr(0, member_digest_size)));

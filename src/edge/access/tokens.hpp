@@ -37,6 +37,8 @@ inline constexpr double max_token_lifetime_s = 1e9;
 /// A longer `sub` claim is valid, but appears in no log or list.
 inline constexpr std::size_t max_member_name_size = 256;
 
+inline constexpr std::size_t device_secret_length = 16;
+
 /// Uses the URL-safe alphabet, without padding.
 std::string encode_base64url(std::string_view data);
 
@@ -50,6 +52,9 @@ std::string issue_token(const Secrets& secrets, const TokenClaims& claims, Durat
 
 /// Throws ErrorCode::unauthorized with the cause.
 TokenClaims verify_token(const Secrets& secrets, std::string_view token);
+
+/// Returns the secret in any URL of a device.
+std::optional<std::string> find_device_secret(std::string_view url);
 
 /// `claims` are those of `token`.
 AccountId identify_member(const TokenClaims& claims, std::string_view token);

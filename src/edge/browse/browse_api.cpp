@@ -12,6 +12,8 @@ using Series = TitleIndex::Series;
 constexpr std::int64_t default_page_size = 100;
 constexpr std::int64_t max_page_size = 1000;
 constexpr std::int64_t max_writes_per_second = 50;
+/// The catalogue parses a record on the event loop, so other work gets a turn after this many.
+constexpr std::size_t records_per_turn = 4;
 const MemberProgress no_progress;
 
 /// Returns whether the query parameter `name` is `second` rather than `first`, or nullopt if it is absent.
@@ -183,6 +185,9 @@ Task<Json> BrowseApi::describe_titles(const Titles& titles, const MemberProgress
   for (const TitleIndex::Title* title : titles) {
     if (auto record = title->is_series ? nullptr : films_.catalogue.find_film(static_cast<const Film*>(title)->id)) {
       records.push_back(std::move(record));
+      if (records.size() % records_per_turn == 0) {
+        co_await films_.loop.sleep_for({});
+      }
     }
   }
   Json films = co_await describe_films(films_, Role::viewer, records);

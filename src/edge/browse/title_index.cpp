@@ -55,6 +55,8 @@ const Result* find_or_null(const Map& map, std::string_view key) {
 
 TitleIndex::TitleIndex(const std::vector<std::shared_ptr<const FilmSummary>>& records, const TitleIndex* previous) {
   films_.reserve(records.size());
+  films_by_id_.reserve(records.size());
+  films_by_file_name_.reserve(records.size());
   std::unordered_map<std::string, Series*> series_by_title;
   for (const auto& record : records) {
     add_film(*record, previous, series_by_title);
@@ -76,7 +78,7 @@ TitleIndex::TitleIndex(const std::vector<std::shared_ptr<const FilmSummary>>& re
 
 void TitleIndex::add_film(const FilmSummary& record, const TitleIndex* previous,
                           std::unordered_map<std::string, Series*>& series_by_title) {
-  FilmMetadata metadata = get_film_metadata(record);
+  const FilmMetadata metadata = get_film_metadata(record);
   const Film* known = previous != nullptr ? previous->find_film(record.id) : nullptr;
   Film& film = films_.emplace_back();
   film.title = record.title;
@@ -86,7 +88,7 @@ void TitleIndex::add_film(const FilmSummary& record, const TitleIndex* previous,
   film.is_ready = record.state == FilmState::ready;
   film.id = record.id;
   film.year = metadata.year;
-  film.imdb_id = metadata.external_ids["imdb"];
+  film.imdb_id = metadata.external_ids.contains("imdb") ? metadata.external_ids.at("imdb") : "";
   films_by_id_.emplace(film.id.value, &film);
   if (!metadata.is_episode()) {
     titles_by_title_.push_back(&film);

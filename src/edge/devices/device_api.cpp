@@ -65,6 +65,19 @@ Task<HttpResponse> DeviceApi::remove_device(const ApiRequest& request) {
   co_return make_json_response(Json::object(), is_confirmed ? 200 : 202);
 }
 
+Task<HttpResponse> DeviceApi::revoke_url_or_handle(AccessControl::Handler handler, const ApiRequest& request) {
+  const RequestBody body(request.http.body);
+  const std::string link = body.get_json().size() == 1 ? get_string_or(body, "link", "") : "";
+  const std::optional<std::string> secret = find_device_secret(link);
+  if (!secret) {
+    co_return co_await handler(request);
+  }
+  const Device device = co_await devices_.find_player(*secret);
+  const bool is_confirmed = co_await devices_.remove_device(device.make_claims(), device.id);
+  const Json reply = {{"member", device.member}, {"device", device.name}, {"is_confirmed", is_confirmed}};
+  co_return make_json_response(reply, is_confirmed ? 200 : 202);
+}
+
 Task<HttpResponse> DeviceApi::begin_pairing(const ApiRequest& request) {
   const std::string name = get_string_or(RequestBody(request.http.body), "name", "Browser");
   co_return make_private_response(co_await pairings_.begin_pairing(name, find_client_address(request.http)));

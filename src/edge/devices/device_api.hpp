@@ -14,6 +14,8 @@ class DeviceApi {
   Task<HttpResponse> list_devices(const ApiRequest& request);
   Task<HttpResponse> add_player(const ApiRequest& request);
   Task<HttpResponse> remove_device(const ApiRequest& request);
+  /// For an operator who has found a device's URL. `handler` answers any other revocation.
+  Task<HttpResponse> revoke_url_or_handle(AccessControl::Handler handler, const ApiRequest& request);
   Task<HttpResponse> begin_pairing(const ApiRequest& request);
   Task<HttpResponse> poll_pairing(const ApiRequest& request);
   Task<HttpResponse> approve_pairing(const ApiRequest& request);

@@ -10,7 +10,6 @@ namespace {
 
 /// 32 characters that cannot be mistaken for each other, so a secret has 80 bits.
 constexpr std::string_view secret_alphabet = "0123456789abcdefghjkmnpqrstvwxyz";
-constexpr std::size_t secret_length = 16;
 constexpr std::size_t id_byte_count = 12;
 constexpr std::size_t max_name_size = 100;
 constexpr std::size_t max_device_count = 20;
@@ -70,7 +69,7 @@ Json Device::describe() const {
 
 Task<std::pair<Device, std::string>> DeviceRegistry::add_player(TokenClaims owner, std::string name,
                                                                 std::string rendition) {
-  std::string secret = generate_random_bytes(secret_length);
+  std::string secret = generate_random_bytes(device_secret_length);
   for (char& character : secret) {
     character = secret_alphabet[static_cast<unsigned char>(character) % secret_alphabet.size()];
   }
@@ -111,7 +110,7 @@ Task<bool> DeviceRegistry::remove_device(TokenClaims owner, std::string id) {
 }
 
 Task<Device> DeviceRegistry::find_player(std::string secret) {
-  if (secret.size() != secret_length) {
+  if (secret.size() != device_secret_length) {
     throw make_unknown_url_error();
   }
   const std::string id = compute_device_id(normalize_secret(std::move(secret)));

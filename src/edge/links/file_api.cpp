@@ -58,7 +58,7 @@ Task<HttpResponse> FileApi::make_file_response(const ApiRequest& request, Player
          request.http.admit_bytes},
         deadline, player.follows_redirect_after_seek);
     if (!file->file_index) {
-      response.stream = observer_.observe_stream(request, film->partition, range->begin, *std::move(response.stream));
+      response.stream = observer_.observe_file(request, film->partition, range->begin, *std::move(response.stream));
     }
     if (!player.resumes_file) {
       // A stopping host does not wait for this token, because the response lasts as long as the film.

@@ -2,7 +2,7 @@
 
 #include "edge/links/file_link_adapter.hpp"
 #include "edge/links/stock_players.hpp"
-#include "edge/progress/file_read_observer.hpp"
+#include "edge/progress/link_observer.hpp"
 #include "edge/viewing/viewing_api.hpp"
 
 namespace playhead {
@@ -12,7 +12,7 @@ namespace playhead {
 class FileApi {
  public:
   FileApi(EventLoop& loop, Catalogue& catalogue, FilmIndexes& indexes, Duration hold_timeout, ViewingApi& viewing_api,
-          FileLinkAdapter& file_links, FileReadObserver& observer)
+          FileLinkAdapter& file_links, LinkObserver& observer)
       : loop_(loop),
         catalogue_(catalogue),
         indexes_(indexes),
@@ -71,7 +71,7 @@ class FileApi {
   Duration hold_timeout_;
   ViewingApi& viewing_api_;
   FileLinkAdapter& file_links_;
-  FileReadObserver& observer_;
+  LinkObserver& observer_;
   /// Parsing a torrent would delay each seek.
   LruCache<std::pair<FilmId, ProfileId>, std::shared_ptr<const FilmFiles>> films_{64};
 };

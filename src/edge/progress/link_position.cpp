@@ -10,6 +10,7 @@ constexpr Duration credit_lifetime = 10s;
 /// Of a gap that ends without a read, this much counts as playback.
 constexpr double max_presence_gap_s = 5;
 constexpr double min_played_s = 5;
+constexpr double max_flush_distance_s = 5;
 constexpr double contiguity_tolerance_s = 1;
 /// A player that reconnects or switches its rendition may read this much again.
 constexpr double max_repeated_s = 20;
@@ -22,8 +23,11 @@ void LinkPositionEstimator::record_read(double start_s, double end_s, TimePoint 
   const bool is_repetition = has_played() && start_s > position_s_ && start_s >= read_s_ - max_repeated_s;
   if (!updated_at_ || start_s > read_s_ + contiguity_tolerance_s ||
       (start_s < read_s_ - contiguity_tolerance_s && !is_repetition)) {
+    // A player that flushes its buffer reads again from where it is, and has played meanwhile.
+    const double kept_played_s = updated_at_ && std::abs(start_s - position_s_) <= max_flush_distance_s ? played_s_ : 0;
     *this = {};
-    seek_s_ = position_s_ = start_s;
+    played_s_ = kept_played_s;
+    position_s_ = start_s;
     read_s_ = end_s;
     updated_at_ = now;
     return;
@@ -49,9 +53,15 @@ std::optional<double> LinkPositionEstimator::get_position_s() const {
   return has_played() ? std::optional(position_s_) : std::nullopt;
 }
 
-bool LinkPositionEstimator::has_played() const { return position_s_ >= seek_s_ + min_played_s; }
+bool LinkPositionEstimator::has_played() const { return played_s_ >= min_played_s; }
 
-void LinkPositionEstimator::advance(double duration_s) { position_s_ = std::min(position_s_ + duration_s, read_s_); }
+bool LinkPositionEstimator::has_read(double position_s) const { return read_s_ >= position_s - contiguity_tolerance_s; }
+
+void LinkPositionEstimator::advance(double duration_s) {
+  const double advance_s = std::min(duration_s, read_s_ - position_s_);
+  position_s_ += advance_s;
+  played_s_ += advance_s;
+}
 
 void LinkTrackDetector::record_request(const Rendition& track, TimePoint now) {
   const RenditionId& id = track.is_alternate_audio() ? track.stereo_rendition : track.id;

@@ -18,13 +18,15 @@ class LinkPositionEstimator {
 
   /// Returns nullopt until the player has played for a few seconds since its seek, so that a probe is no position.
   std::optional<double> get_position_s() const;
+  bool has_read(double position_s) const;
 
  private:
   bool has_played() const;
   void advance(double duration_s);
 
   std::optional<TimePoint> updated_at_;
-  double seek_s_ = 0;
+  /// Since the latest seek.
+  double played_s_ = 0;
   double position_s_ = 0;
   double read_s_ = 0;
   /// The time without reads that may have been playback, until `credit_expiry_`.

@@ -13,6 +13,7 @@ constexpr Duration max_clocked_time = 5s;
 /// How long an inactive playback is kept: long if it is unsaved, or a link that may only have paused.
 constexpr Duration long_lifetime = 6h;
 constexpr Duration short_lifetime = 2min;
+constexpr Duration save_poll_interval = 20ms;
 
 }  // namespace
 
@@ -45,24 +46,29 @@ void ProgressRecorder::record_link_read(const ViewingId& id, double start_s, dou
   update_link(playback);
 }
 
-void ProgressRecorder::record_link_presence(const ViewingId& id) {
+void ProgressRecorder::record_link_presence(const ViewingId& id, bool has_disconnected) {
   Playback& playback = get_playback(id);
-  playback.estimator.record_presence(loop_.now());
-  update_link(playback);
+  const auto film = catalogue_.find_film(id.claims.film);
+  if (has_disconnected || (film && playback.estimator.has_read(film->info.timeline.get_duration_s()))) {
+    playback.estimator.record_presence(loop_.now());
+    playback.is_urgent = playback.is_urgent || has_disconnected;
+    update_link(playback);
+  }
 }
 
-Task<> ProgressRecorder::save_all() {
+Task<> ProgressRecorder::save_all(Duration timeout) {
   read_statements();
   const auto all = std::views::values(playbacks_);
-  const std::vector selected(all.begin(), all.end());
-  // The second round writes what has changed during a write that was already in progress.
-  for (int round = 0; round < 2; ++round) {
-    std::ranges::for_each(selected, std::bind_front(&ProgressRecorder::start_save, this));
-    for (const std::shared_ptr<Playback>& playback : selected) {
-      if (const std::optional<Future<>> save = playback->save) {
-        co_await save->get();
-      }
+  std::vector unsaved(all.begin(), all.end());
+  for (const TimePoint deadline = loop_.now() + timeout; loop_.now() < deadline;) {
+    std::erase_if(unsaved, [started_at = deadline - timeout](const auto& playback) {
+      return !playback->is_saving && (playback->is_saved || playback->save_started_at >= started_at);
+    });
+    if (unsaved.empty()) {
+      break;
     }
+    std::ranges::for_each(unsaved, std::bind_front(&ProgressRecorder::start_save, this));
+    co_await loop_.sleep_for(save_poll_interval);
   }
 }
 
@@ -94,18 +100,18 @@ ProgressRecorder::Playback& ProgressRecorder::get_playback(const ViewingId& id) 
   return *playback;
 }
 
-void ProgressRecorder::set_position(Playback& playback, std::optional<double> position_s) {
-  // A token without a name is no member whose record anybody could read again.
-  if (position_s && position_s != playback.position_s && !playback.id.claims.member_name.empty()) {
-    playback.position_s = position_s;
+void ProgressRecorder::set_position(Playback& playback, double position_s) {
+  if (std::exchange(playback.position_s, position_s) != position_s) {
     playback.changed_at = members_.make_timestamp();
-    playback.is_saved = false;
+    // A token without a name is no member whose record anybody could read again.
+    playback.is_saved = playback.id.claims.member_name.empty();
   }
 }
 
 void ProgressRecorder::update_link(Playback& playback) {
-  if (const std::optional<double> position_s = playback.estimator.get_position_s()) {
-    set_position(playback, position_s);
+  if (const std::optional<double> position_s = playback.estimator.get_position_s();
+      position_s && position_s != playback.position_s) {
+    set_position(playback, *position_s);
     limiter_.record_playback(playback.id, loop_.now());
   }
 }
@@ -136,7 +142,7 @@ void ProgressRecorder::read_statements() {
 }
 
 void ProgressRecorder::start_save(const std::shared_ptr<Playback>& playback) {
-  if (playback->is_saved || playback->save) {
+  if (playback->is_saved || playback->is_saving) {
     return;
   }
   playback->is_saved = true;
@@ -146,12 +152,13 @@ void ProgressRecorder::start_save(const std::shared_ptr<Playback>& playback) {
     playback->save_started_at = loop_.now();
     FieldValues values = make_position_fields(*film, *playback->position_s);
     values.merge(FieldValues(playback->unsaved_tracks));
-    playback->save = start_task(loop_, write_fields(playback, std::move(values), playback->changed_at));
+    playback->is_saving = true;
+    loop_.spawn(write_fields(playback, std::move(values), playback->changed_at));
   }
 }
 
 Task<> ProgressRecorder::write_fields(std::shared_ptr<Playback> playback, FieldValues values, Timestamp changed_at) {
-  const ScopeExit on_exit([&playback] { playback->save.reset(); });
+  const ScopeExit on_exit([&playback] { playback->is_saving = false; });
   try {
     co_await members_.write_record(playback->id.claims.member.value, values, changed_at);
     std::erase_if(playback->unsaved_tracks,

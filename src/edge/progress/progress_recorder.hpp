@@ -20,12 +20,13 @@ class ProgressRecorder {
   void record_link_request(const ViewingId& id, const FilmInfo& info, const RenditionId& track, SegmentIndex index);
   /// See LinkPositionEstimator.
   void record_link_read(const ViewingId& id, double start_s, double end_s);
-  void record_link_presence(const ViewingId& id);
+  /// A player that is connected and reads nothing has paused, unless it has the whole rest of the film.
+  void record_link_presence(const ViewingId& id, bool has_disconnected);
 
   /// Takes the viewings' current positions. That happens twice a second anyway.
   void read_statements();
-  /// Returns after one attempt to write everything that has changed.
-  Task<> save_all();
+  /// Returns after one attempt to write everything that has changed, or after `timeout`.
+  Task<> save_all(Duration timeout);
   /// Returns the member's record with all that this host has seen.
   Task<MemberProgress> read_progress(AccountId member);
 
@@ -46,12 +47,11 @@ class ProgressRecorder {
     std::map<RenditionKind, LinkTrackDetector> track_detectors;
     FieldValues unsaved_tracks;
     TimePoint save_started_at = TimePoint::min();
-    /// The write in progress.
-    std::optional<Future<>> save;
+    bool is_saving = false;
   };
 
   Playback& get_playback(const ViewingId& id);
-  void set_position(Playback& playback, std::optional<double> position_s);
+  void set_position(Playback& playback, double position_s);
   void update_link(Playback& playback);
   void start_save(const std::shared_ptr<Playback>& playback);
   Task<> write_fields(std::shared_ptr<Playback> playback, FieldValues values, Timestamp changed_at);

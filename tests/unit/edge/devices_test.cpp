@@ -111,6 +111,18 @@ TEST_F(DevicesTest, RevokingTheMemberEndsAllDevicesAlsoAfterAReadmission) {
   EXPECT_EQ(try_player(1, add_player(ada)), "ok");
 }
 
+TEST_F(DevicesTest, AnOperatorEndsADeviceByItsUrl) {
+  start_hosts(1);
+  const Player leaked = add_player(ada);
+  const Player other = add_player(ada);
+  const std::string url = "stremio://club.example" + leaked.path + "manifest.json";
+  EXPECT_EQ(revoke(0, {{"member", url}}), 400);
+  EXPECT_EQ(revoke(0, {{"link", "https://club.example/d/0123456789abcdef"}}), 404);
+  EXPECT_EQ(revoke(0, {{"link", url}}), 200);
+  EXPECT_EQ(try_player(0, leaked), "device_removed");
+  EXPECT_EQ(try_player(0, other), "ok");
+}
+
 TEST_F(DevicesTest, AUrlThatIsUsedDuringARotationOutlastsTheOldSecret) {
   start_hosts(1);
   const Player used = add_player(ada);

@@ -69,6 +69,15 @@ TEST(LinkPositionTest, AProbeIsNoPositionAndAPresentPlayerPlaysItsCache) {
   EXPECT_EQ(estimator.get_position_s(), 40);
 }
 
+TEST(LinkPositionTest, APlayerThatKeepsFlushingItsBufferHasAPosition) {
+  SimulatedPlayer player{12, 2};
+  for (int count = 0; count < 10; ++count) {
+    player.run(4, true);
+    player.seek(2 * std::floor(player.position_s / 2));
+  }
+  EXPECT_NEAR(player.estimator.get_position_s().value_or(-100), player.position_s, 5);
+}
+
 TEST(LinkTrackDetectorTest, OnlyATrackThatIsReadAloneIsAChoice) {
   const Rendition english{.id = RenditionId("audio-0"), .is_default = true};
   const Rendition french{.id = RenditionId("audio-1")};

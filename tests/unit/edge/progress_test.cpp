@@ -191,6 +191,24 @@ TEST_F(ProgressTest, TheNewestStreamsOfAMemberStayWithinTheLimit) {
   EXPECT_THAT(play({&second, &third}, 40s), ElementsAre("ok", "ok"));
 }
 
+TEST_F(ProgressTest, ADisplacedLinkIsRefusedByEveryHost) {
+  options.max_streams_per_member = 1;
+  start_hosts(3);
+  const std::array links{open_as(ada, true), open_as(ada, true)};
+  const auto read_segment = [&](int link, int index) {
+    owner.produced_indexes.insert(index);
+    return try_request(index % 3, {"GET", fmt::format("{}/360p/{}.m4s", links.at(link).path, index)});
+  };
+  std::vector<std::string> outcomes;
+  for (int index = 0; index < 25; ++index) {
+    outcomes.push_back(read_segment(0, index));
+    ASSERT_EQ(index < 10 ? "ok" : read_segment(1, index), "ok");
+    cluster.time.advance(2s);
+  }
+  EXPECT_THAT(std::vector(outcomes.begin(), outcomes.begin() + 12), testing::Each("ok"));
+  EXPECT_THAT(std::vector(outcomes.end() - 3, outcomes.end()), testing::Each("stream_limit"));
+}
+
 TEST_F(ProgressTest, AStreamThatHasStoppedDisplacesNoOther) {
   options.max_streams_per_member = 2;
   start_hosts(3);

@@ -1,20 +1,26 @@
 #pragma once
 
-#include "edge/api_request.hpp"
+#include "edge/access/access_control.hpp"
 #include "edge/progress/progress_recorder.hpp"
 #include "edge/viewing/link_homes.hpp"
 #include "planner/original_file.hpp"
 
 namespace playhead {
 
-/// Tells the ProgressRecorder on a link's home what the responses with the film's own file have sent.
-class FileReadObserver {
+/// Tells the ProgressRecorder on a link's home what only the serving host sees: how much of the film's own file a
+/// response has sent, and whether the player is still connected.
+///
+/// mpv can have the rest of a film in its cache, and then requests nothing. But it closes the connection of its URL
+/// only when it stops playing, so that stays open after the response's last byte.
+class LinkObserver {
  public:
-  FileReadObserver(EventLoop& loop, LinkHomes& homes, ProgressRecorder& recorder);
+  LinkObserver(EventLoop& loop, LinkHomes& homes, ProgressRecorder& recorder);
 
   /// Returns `stream`, which is the film's file from `offset` on, with the reports added.
-  BodyStream observe_stream(const ApiRequest& request, std::shared_ptr<const FilePartition> partition,
-                            std::int64_t offset, BodyStream stream);
+  BodyStream observe_file(const ApiRequest& request, std::shared_ptr<const FilePartition> partition,
+                          std::int64_t offset, BodyStream stream);
+  /// `handler` makes a master playlist.
+  Task<HttpResponse> observe_playlist(AccessControl::Handler handler, const ApiRequest& request);
 
  private:
   struct Report {
@@ -24,8 +30,9 @@ class FileReadObserver {
     Duration response_age{};
     /// The positions that have been sent since the previous report. Without them, the player is only present.
     std::optional<std::pair<double, double>> sent_s;
+    bool has_disconnected = false;
 
-    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Report, response_number, response_age, sent_s)
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Report, response_number, response_age, sent_s, has_disconnected)
   };
   struct NewestResponse {
     std::int64_t number = 0;
