@@ -137,7 +137,6 @@ FilmRecord derive_record(const FilmId& film, const Addition& addition) {
   auto record = members.get<FilmRecord>();
   if (index.contains("info")) {
     index.at("info").get_to(record.info);
-    record.duration_s = record.info.timeline.get_duration_s();
     record.info_checksum = record.source ? 0 : compute_checksum(dump_json(record.info));
   }
   record.id = film;

@@ -211,7 +211,8 @@ Task<bool> FilmCatalogue::edit_entry(FilmId film, EditKind kind, Editor editor) 
     const auto previous = replica_.read_entry(film);
     const std::optional<Edit> edit = co_await prepare_edit(film, editor);
     if (!edit) {
-      co_return std::nullopt;
+      // The command's effect may be only in this host's replica.
+      co_return kind != EditKind::modification ? map_.plan_publication(film.value) : std::nullopt;
     }
     ReplicatedMap::Change change{.value = dump_json(edit->entry), .expected_revisions = edit->expected_revisions};
     if (const std::optional<std::string> digest = find_obsolete_torrent(*previous, edit->entry)) {

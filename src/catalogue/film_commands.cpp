@@ -309,9 +309,7 @@ Task<bool> FilmCatalogue::edit_restoration(const FilmEntry& restored, const std:
       co_await replace_torrent(edit, merged.value_or(*torrent), included_digests);
     }
   }
-  const ShardedMap::Item* item = map_.get_copy().find_item(edit.film.value);
-  co_return edit.torrent || dump_json(edit.entry) != previous ||
-      (context_.etcd != nullptr && item != nullptr && !item->is_published);
+  co_return edit.torrent || dump_json(edit.entry) != previous;
 }
 
 }  // namespace playhead

@@ -54,8 +54,7 @@ ReplicatedMap::ReplicatedMap(const ReplicationContext& context, const std::strin
       unpublished_keys_.insert(key);
     }
   }
-  relay_.emplace(loop_, context.rpc, *etcd_, topic,
-                 [this](const EtcdEntry& deleted) { mark_unpublished(deleted.get_name()); });
+  relay_.emplace(loop_, context.rpc, *etcd_, topic, std::bind_front(&ReplicatedMap::apply_entry, this));
   rpc_.register_method(CompareMethod{compare_method_name_.c_str()},
                        [this](std::pair<std::uint64_t, bool> request, const RpcContext& call) {
                          const auto [digest, offers_copy] = request;
@@ -190,11 +189,15 @@ Task<bool> ReplicatedMap::modify_value(std::string key, Planner plan) {
   }
 }
 
+std::optional<ReplicatedMap::Change> ReplicatedMap::plan_publication(
+    const std::string& key, std::optional<Etcd::KeyRange> deleted_range) const {
+  return unpublished_keys_.contains(key) ? std::optional(Change{*find_value(key), std::move(deleted_range)})
+                                         : std::nullopt;
+}
+
 Task<> ReplicatedMap::publish_value(std::string key, std::optional<Etcd::KeyRange> deleted_range) {
   // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): modify_value() owns it while it runs.
-  const auto plan = [&]() -> Task<std::optional<Change>> {
-    co_return unpublished_keys_.contains(key) ? std::optional(Change{*find_value(key), deleted_range}) : std::nullopt;
-  };
+  const auto plan = [&]() -> Task<std::optional<Change>> { co_return plan_publication(key, deleted_range); };
   if (co_await modify_value(key, plan)) {
     log_debug("value_published", {{"key", topic_.get_key(key)}});
   }

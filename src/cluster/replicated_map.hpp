@@ -80,6 +80,9 @@ class ReplicatedMap {
   /// Makes the result of `plan` durable, in etcd or on the disk of a host that runs alone, and then visible. No other
   /// write comes between the state that `plan` reads and this one. Returns whether it has written.
   Task<bool> modify_value(std::string key, Planner plan);
+  /// Returns the write that gives etcd this copy's value of `key`, unless etcd has been seen to have it.
+  std::optional<Change> plan_publication(const std::string& key,
+                                         std::optional<Etcd::KeyRange> deleted_range = {}) const;
   /// Returns once etcd has the current value of `key`. If that takes a write, it also deletes `deleted_range`.
   Task<> publish_value(std::string key, std::optional<Etcd::KeyRange> deleted_range = {});
   /// Joins etcd's value into the copy, and returns its revision. Returns 0 on a host that runs alone.

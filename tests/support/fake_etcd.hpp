@@ -35,6 +35,10 @@ class FakeEtcd {
   void compact_history() { compacted_revision_ = revision_; }
   std::int64_t get_revision() const { return revision_; }
 
+  /// Returns an empty string for a missing key.
+  std::string get_value(const std::string& key) const {
+    return entries_.contains(key) ? entries_.at(key).entry.value : "";
+  }
   std::size_t count_keys(const std::string& prefix) const;
   std::size_t get_watch_count() const { return watch_count_; }
   /// The number of entries that reads and watches have returned.

@@ -21,8 +21,8 @@ constexpr Duration max_probe_interval = 3s;
 
 }  // namespace
 
-ChangeRelay::ChangeRelay(EventLoop& loop, Rpc& rpc, Etcd& etcd, Topic topic, DeletionHandler on_deletion)
-    : loop_(loop), etcd_(etcd), topic_(topic), on_deletion_(std::move(on_deletion)), changed_(loop) {
+ChangeRelay::ChangeRelay(EventLoop& loop, Rpc& rpc, Etcd& etcd, Topic topic, EntryHandler on_entry)
+    : loop_(loop), etcd_(etcd), topic_(topic), on_entry_(std::move(on_entry)), changed_(loop) {
   rpc.register_method(topic.poll_method, [this](ChangeCursor cursor, const RpcContext& context) {
     return answer_poll(std::move(cursor), context.stop);
   });
@@ -220,6 +220,9 @@ Task<> ChangeRelay::load_entries(std::string epoch) {
     }
     std::erase_if(page.entries, [this](const EtcdEntry& entry) { return pending_keys_.contains(entry.key); });
     apply_changes(page.entries);
+    if (on_entry_) {
+      std::ranges::for_each(page.entries, on_entry_);
+    }
   }
   load_revision_ = *first_revision;
   cursor_ = {std::move(epoch), load_revision_};
@@ -234,8 +237,8 @@ Task<> ChangeRelay::load_entries(std::string epoch) {
     if (is_same_epoch && !topic_.has_deletions && !has_write(key, revision)) {
       reverted_epoch_ = cursor_.epoch;
     }
-    if (on_deletion_ && !has_write(key, 0)) {
-      on_deletion_({key});
+    if (on_entry_ && !has_write(key, 0)) {
+      on_entry_({key});
     }
   }
 }
@@ -250,8 +253,8 @@ void ChangeRelay::apply_changes(const std::vector<EtcdEntry>& changes) {
     if (entry.value.empty() && topic_.has_deletions) {
       deleted_keys_.insert(entry.key);
     }
-    if (entry.value.empty() && on_deletion_) {
-      on_deletion_(entry);
+    if (entry.value.empty() && on_entry_) {
+      on_entry_(entry);
     }
     if (topic_.has_deletions || !entry.value.empty()) {
       const auto stored = entries_by_revision_.emplace(entry.revision, std::pair(entry.key, SharedText(entry.value)));

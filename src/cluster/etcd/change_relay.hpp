@@ -15,10 +15,11 @@ namespace playhead {
 /// An open watch proves nothing, so the relay also reads from etcd, and replaces a watch that has missed a change.
 class ChangeRelay {
  public:
-  using DeletionHandler = std::function<void(const EtcdEntry&)>;
+  using EntryHandler = std::function<void(const EtcdEntry&)>;
 
-  /// `on_deletion`, if set, gets each key that disappears from etcd while this relay is in use.
-  ChangeRelay(EventLoop& loop, Rpc& rpc, Etcd& etcd, Topic topic, DeletionHandler on_deletion = {});
+  /// `on_entry`, if set, gets what a follower's cursor may skip: each entry of a load, because a restored etcd reuses
+  /// revisions, and each key that disappears from etcd while this relay is in use.
+  ChangeRelay(EventLoop& loop, Rpc& rpc, Etcd& etcd, Topic topic, EntryHandler on_entry = {});
 
  private:
   Task<EncodedChangeBatch> answer_poll(ChangeCursor cursor, std::stop_token stop);
@@ -41,7 +42,7 @@ class ChangeRelay {
   EventLoop& loop_;
   Etcd& etcd_;
   Topic topic_;
-  DeletionHandler on_deletion_;
+  EntryHandler on_entry_;
   ChangeCursor cursor_;
   /// No watch from `cursor_` can deliver the missing changes, so the entries must be loaded again.
   bool needs_load_ = false;

@@ -55,6 +55,19 @@ HistoryOracle::Tokens list_synced_tokens(const SourceFiles& files, const CopyKey
   return list_pin_tokens({{"additions", additions}});
 }
 
+/// Returns whether `entry` has withdrawn every request of `previous`.
+bool has_removal(const FilmEntry& entry, const FilmEntry& previous) {
+  for (const auto& [id, addition] : previous.additions) {
+    for (const std::string& token : std::views::keys(addition.requests)) {
+      if (!entry.additions.contains(id) || !entry.additions.at(id).requests.contains(token) ||
+          entry.additions.at(id).requests.at(token).status <= PinStatus::suspended) {
+        return false;
+      }
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 void HistoryOracle::observe_entry(Host& host, const FilmId& film) {
@@ -84,14 +97,20 @@ HistoryOracle::Withdrawal& HistoryOracle::begin_withdrawal(int fleet_index, cons
   return withdrawal;
 }
 
-void HistoryOracle::record_confirmed_removal(Host& host, const FilmId& film, const FilmEntry& previous) {
+void HistoryOracle::record_confirmed_removal(Host& host, const Withdrawal& withdrawal, const FilmEntry& previous) {
   const auto machine = std::ranges::find(fleets_.hosts, &host, [](auto& entry) { return &entry.second; });
-  confirmed_removals_.push_back({machine->first, host.fleet_index, film, previous});
+  // etcd may have stored the removal, and lost it while its reply was in transit.
+  const std::string stored = host.fleet.etcd.get_value(catalogue_topic.get_key(withdrawal.film.value));
+  const bool is_etcd_lost = withdrawal.is_etcd_lost && (stored.empty() || !has_removal(Json::parse(stored), previous));
+  confirmed_removals_.push_back({machine->first, host.fleet_index, withdrawal.film, previous, false, is_etcd_lost});
 }
 
 void HistoryOracle::record_transfer(int fleet_index) { transfer_times_.at(fleet_index) = fleets_.time.now(); }
 
 void HistoryOracle::record_etcd_loss(int fleet_index) {
+  for (Withdrawal* withdrawal : running_withdrawals_) {
+    withdrawal->is_etcd_lost = withdrawal->is_etcd_lost || withdrawal->fleet_index == fleet_index;
+  }
   for (ConfirmedRemoval& removal : confirmed_removals_) {
     removal.is_etcd_lost = removal.is_etcd_lost || removal.fleet_index == fleet_index;
   }
@@ -321,13 +340,8 @@ std::string HistoryOracle::describe_film_divergence(int fleet_index, const FilmI
         (removal.is_host_killed && removal.is_etcd_lost)) {
       continue;
     }
-    for (const auto& [id, addition] : removal.previous.additions) {
-      for (const std::string& token : std::views::keys(addition.requests)) {
-        if (!entry.additions.contains(id) || !entry.additions.at(id).requests.contains(token) ||
-            entry.additions.at(id).requests.at(token).status <= PinStatus::suspended) {
-          return fmt::format("the removal of film {} is undone. ", film);
-        }
-      }
+    if (!has_removal(entry, removal.previous)) {
+      return fmt::format("the removal of film {} is undone. ", film);
     }
   }
   return "";

@@ -22,6 +22,8 @@ class HistoryOracle {
     TimePoint start_time;
     /// Every token that the command may have read.
     Tokens tokens;
+    /// etcd has lost data while the command was running.
+    bool is_etcd_lost = false;
   };
 
   explicit HistoryOracle(HistoryFleets& fleets) : fleets_(fleets) {}
@@ -30,7 +32,7 @@ class HistoryOracle {
   Withdrawal& begin_withdrawal(int fleet_index, const FilmId& film, bool is_removal, bool is_purge);
   void end_withdrawal(Withdrawal& withdrawal) { running_withdrawals_.erase(&withdrawal); }
   /// Call it when `host` has confirmed a removal, with its entry from before that.
-  void record_confirmed_removal(Host& host, const FilmId& film, const FilmEntry& previous);
+  void record_confirmed_removal(Host& host, const Withdrawal& withdrawal, const FilmEntry& previous);
   /// Call it before a disk or an export of the other fleet arrives in this one.
   void record_transfer(int fleet_index);
   void record_etcd_loss(int fleet_index);

@@ -113,7 +113,7 @@ class History : public HistoryFleets {
     const std::shared_ptr<const FilmEntry> previous = host.catalogue.find_entry(film);
     if (is_removal) {
       co_await host.catalogue.remove_film(film, options);
-      oracle.record_confirmed_removal(host, film, previous ? *previous : FilmEntry());
+      oracle.record_confirmed_removal(host, withdrawal, previous ? *previous : FilmEntry());
     } else {
       co_await host.catalogue.modify_film(film, [](FilmRecord& record) { return record.set_keep(false); }, {});
       if (options.should_purge) {

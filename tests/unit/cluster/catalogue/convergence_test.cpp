@@ -189,6 +189,37 @@ TEST_P(DataLossTest, SnapshotFromBeforeADataLossUndoesNoRemoval) {
   EXPECT_THAT(list_films(0), IsEmpty());
 }
 
+TEST_P(DataLossTest, OldDiskGetsARemovalThatHasReusedARevisionOfItsCursor) {
+  start_with_film(1);
+  const auto restore_etcd = etcd.save_snapshot();
+  for (int count = 0; count < 10; ++count) {
+    add_film(0, "other");
+  }
+  stop_hosts();
+  restore_etcd();
+  start_host(1);
+  remove_film(1, "film");
+  for (int count = 0; count < 10; ++count) {
+    add_film(1, "other");
+  }
+  stop_hosts();
+
+  start_and_settle(0);
+
+  EXPECT_THAT(list_films(0), ElementsAre("other"));
+}
+
+TEST_P(DataLossTest, RemovalThatEtcdHasLostIsWrittenAgainBeforeARepetitionReturns) {
+  start_with_film(1);
+  const auto restore_etcd = etcd.save_snapshot();
+  remove_film(0, "film");
+  restore_etcd();
+
+  remove_film(0, "film");
+
+  EXPECT_EQ(read_key("catalogue/film").value, dump_json(get_entry(0)));
+}
+
 TEST_P(DataLossTest, RunningHostFollowsASnapshotThatIsRestoredJustAfterADataLoss) {
   start_with_film(1);
   const std::string fleet_id = get_entry(0).fleet_id;
