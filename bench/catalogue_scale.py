@@ -1,4 +1,4 @@
-"""Measures the catalogue alone at its full size: conversion, starts, memory, and the write-back after a loss of etcd.
+"""Measures the catalogue alone at its full size: conversion, starts, memory, listings, and etcd's refill.
 
 It fills etcd with released films in the format of earlier releases, so it also runs with their programs.
 Run it after `make build`: PYTHONPATH=tests/system /usr/bin/python3 bench/catalogue_scale.py
@@ -9,6 +9,7 @@ import base64
 import hashlib
 import json
 import shutil
+import statistics
 import tempfile
 import time
 from collections.abc import Callable
@@ -25,6 +26,7 @@ from harness.process import Json
 
 KEY_PREFIX = "/playhead/v1/"
 FILMS_PER_TRANSACTION = 50
+LISTING_COUNT = 30
 TIMEOUT_S = 900
 
 
@@ -56,7 +58,9 @@ def fill_etcd(cluster: Cluster, record: Json, film_count: int, make_title: Calla
             digest = hashlib.sha256(torrent.encode()).hexdigest()[:32]
             entry = {"torrent_digest": digest, "is_local": False, "version": record["addition_version"]}
             values[f"torrents/{digest}/0"] = torrent
-            values[f"films/{film_id}"] = json.dumps(entry | {"record": record | {"id": film_id, "title": make_title(index)}})
+            values[f"films/{film_id}"] = json.dumps(
+                entry | {"record": record | {"id": film_id, "title": make_title(index)}}
+            )
         puts = [{"request_put": {"key": encode(KEY_PREFIX + key), "value": encode(values[key])}} for key in values]
         get_json(send_request("POST", f"{cluster.etcd.url}/v3/kv/txn", json={"success": puts}))
 
@@ -70,6 +74,16 @@ def measure(name: str, hosts: list[Host], action: Callable[[], object]) -> None:
     rss_mb = max(psutil.Process(host.pid).memory_info().rss for host in hosts) // 10**6
     cpu_s = (get_cpu_s() - start_cpu_s) / len(hosts)
     print(f"{name}: {time.monotonic() - start_time:.1f} s, {cpu_s:.1f} CPU s per host, RSS {rss_mb} MB", flush=True)
+
+
+def measure_listings(host: Host, film_count: int) -> None:
+    for query in ("", f"offset={film_count - 100}", "query=1", "limit=1000"):
+        durations_ms = []
+        for _ in range(LISTING_COUNT):
+            start_time = time.monotonic()
+            host.send_request("GET", f"/v1/films?{query}", "viewer").raise_for_status()
+            durations_ms.append(1000 * (time.monotonic() - start_time))
+        print(f"/v1/films?{query}: {statistics.median(durations_ms):.0f} / {max(durations_ms):.0f} ms", flush=True)
 
 
 def run_benchmark(environment: Environment, host_count: int, film_count: int) -> None:
@@ -103,6 +117,8 @@ def run_benchmark(environment: Environment, host_count: int, film_count: int) ->
     for _ in range(3):
         hosts[0].stop()
         measure("restart", hosts[:1], lambda: start_hosts(hosts[:1]))
+    measure("listings", hosts[:1], lambda: measure_listings(hosts[0], film_count))
+    measure("the next minute", hosts[:1], lambda: time.sleep(65))
     if converts:
         cluster.etcd.kill()
         shutil.rmtree(cluster.etcd.data_directory)
