@@ -29,7 +29,8 @@ def check_logged_changes(history: History, causes: Causes) -> Iterator[Violation
     for change, has_fault in list_changes_with_faults(history, causes):
         if history.is_earlier_release(change["host"], change["time"]):
             continue
-        if not (has_fault or has_logged_cause(causes, change) or is_move_for_wait(history, change)):
+        has_cause = has_fault or has_logged_cause(causes, change) or is_move_for_wait(history, change)
+        if not (has_cause or is_part_of_dispatch(history, change)):
             yield Violation("change_without_cause", change)
 
 
@@ -48,7 +49,7 @@ def list_changes_with_faults(history: History, causes: Causes) -> Iterator[tuple
         if event["type"] == "run_dispatched":
             dispatch_hosts[event["run_id"]] = event.get("named_host")
         if event["type"] == "placement_changed":
-            recent_hosts = run_hosts[event["run_id"]][-2:]
+            recent_hosts = run_hosts[event.get("lost_run_id", event["run_id"])][-2:]
             hosts = recent_hosts if event["cause"] == "fault" or is_drain_move(history, event, recent_hosts) else []
             if "lost_index" in event:
                 hosts = saving_hosts[SegmentKey(event["film"], event["rendition"], event["lost_index"])]
@@ -58,9 +59,22 @@ def list_changes_with_faults(history: History, causes: Causes) -> Iterator[tuple
 
 def is_drain_move(history: History, change: Json, hosts: list[str]) -> bool:
     """Return whether change moves a run off one of hosts that drains, which the owner logs with cause "operator"."""
-    return (change["cause"], change.get("action")) == ("operator", "moved") and any(
-        fault["kind"] in ("terminate", "upgrade") and touches_any_host(fault, hosts)
-        for fault in history.list_faults(change["time"] - FAULT_EFFECT_S, change["time"])
+    is_move = change.get("action") == "moved" or "lost_run_id" in change
+    return (
+        change["cause"] == "operator"
+        and is_move
+        and any(
+            fault["kind"] in ("terminate", "upgrade") and touches_any_host(fault, hosts)
+            for fault in history.list_faults(change["time"] - FAULT_EFFECT_S, change["time"])
+        )
+    )
+
+
+def is_part_of_dispatch(history: History, change: Json) -> bool:
+    """Return whether change concerns a part of a split run that has just been dispatched."""
+    return "part_of" in change and any(
+        event["run_id"] == change["part_of"] and 0 <= change["time"] - event["time"] <= STATEMENT_EFFECT_S
+        for event in history.records.get("run_dispatched", [])
     )
 
 
@@ -135,7 +149,9 @@ def check_begun_segments(history: History, causes: Causes) -> Iterator[Violation
         has_moved = event["host"] != previous["host"] and not is_any_between(
             dispatch_times[event["run_id"]], previous, event
         )
-        has_reversed = event["index"] < previous["index"] and not was_discarded(history, event)
+        has_reversed = event["index"] < previous["index"] and not (
+            was_discarded(history, event) or was_returned(history, event)
+        )
         hosts = [event["host"], previous["host"]]
         if is_any_between(move_times[event["run_id"]], previous, event):
             continue
@@ -153,6 +169,21 @@ def was_discarded(history: History, event: Json) -> bool:
     fields = ("host", "film", "rendition", "index")
     discards = history.records.get("segment_discarded", [])
     return any(all(discard[name] == event[name] for name in fields) for discard in discards)
+
+
+def was_returned(history: History, event: Json) -> bool:
+    """Return whether a part of the event's run had this segment, and has been cancelled."""
+    changes = [item for item in history.records.get("placement_changed", []) if item.get("part_of") == event["run_id"]]
+    cancelled_ids = {
+        change["run_id"]
+        for change in changes
+        if change["action"] == "cancelled" and change["time"] < event["time"] + CLOCK_TOLERANCE_S
+    }
+    return any(
+        change["run_id"] in cancelled_ids and begin <= event["index"] < end
+        for change in changes
+        for begin, end in change.get("stripes", [])
+    )
 
 
 def list_steady_events(history: History, event_name: str) -> list[Json]:

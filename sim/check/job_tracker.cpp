@@ -1,5 +1,7 @@
 #include "sim/check/job_tracker.hpp"
 
+#include "sim/check/run_tracker.hpp"
+
 namespace playhead::sim {
 namespace {
 
@@ -62,8 +64,11 @@ void JobTracker::record_change(const Event& change, const FaultTracker& faults) 
   const std::string run_id = change.get("run_id");
   auto& ranges = run_ranges_[change.get_track()];
   ranges[run_id] = {change.get<SegmentIndex>("first_index"), change.get<SegmentIndex>("end_index")};
-  if (change.get("action") == "cancelled") {
+  if (const std::optional<SegmentSet> stripes = find_stripes(change)) {
+    stripes_[run_id] = *stripes;
+  } else if (change.get("action") == "cancelled") {
     ranges.erase(run_id);
+    stripes_.erase(run_id);
   } else if (change.get("action") == "moved") {
     run_hosts_[run_id] = faults.find_host_index(change.fields.value("host", ""));
   }
@@ -81,14 +86,16 @@ std::vector<Job> JobTracker::list_track_jobs(const TrackKey& track, SegmentRange
 }
 
 std::optional<int> JobTracker::find_run_host(const SegmentKey& key) const {
+  std::optional<int> host;
   if (const auto ranges = run_ranges_.find(key.track); ranges != run_ranges_.end()) {
     for (const auto& [run_id, range] : ranges->second) {
-      if (range.contains(key.index) && run_hosts_.contains(run_id)) {
-        return run_hosts_.at(run_id);
+      if (range.contains(key.index) && run_hosts_.contains(run_id) &&
+          (stripes_.contains(run_id) ? stripes_.at(run_id).contains(key.index) : !host)) {
+        host = run_hosts_.at(run_id);
       }
     }
   }
-  return std::nullopt;
+  return host;
 }
 
 }  // namespace playhead::sim

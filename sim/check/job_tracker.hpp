@@ -45,6 +45,8 @@ class JobTracker {
   /// By run id.
   std::map<TrackKey, std::map<std::string, SegmentRange>> run_ranges_;
   std::map<std::string, std::optional<int>> run_hosts_;
+  /// The segments of the parts of split runs.
+  std::map<std::string, SegmentSet> stripes_;
 };
 
 }  // namespace playhead::sim

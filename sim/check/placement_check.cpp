@@ -106,9 +106,10 @@ class PlacementCheck : public Observer {
            (corruption_times_.contains(film) && time - corruption_times_.at(film) <= repair_time_s);
   }
 
-  /// Returns whether a fault touches the event's film, the host that logged it or the host that its run has had.
+  /// Returns whether a fault touches the event's film, the host that logged it or the host that its run has had. For a
+  /// change of a split run's parts, that is the run or the part which the change names as lost.
   bool is_run_touched(const Event& event, const CheckContext& context) const {
-    const std::string run_id = event.get("run_id");
+    const std::string run_id = event.fields.value("lost_run_id", event.get("run_id"));
     const auto is_touched = [&](std::optional<int> host_index) {
       return host_index && context.faults.is_host_touched(*host_index, make_transition_query(event.time));
     };
@@ -158,6 +159,7 @@ class PlacementCheck : public Observer {
         observe_placement(event, context);
       } else if (event.name == "run_dispatched") {
         runs_.record_dispatch(event);
+        dispatch_times_[event.get("run_id")] = event.time;
         assigned_hosts_[event.get("run_id")] = context.faults.find_host_index(event.get("host"));
       } else if (event.name == "segment_begun") {
         observe_begin(event, context);
@@ -190,8 +192,9 @@ class PlacementCheck : public Observer {
 
   void observe_placement(const Event& event, CheckContext& context) {
     ++change_count_;
-    const bool has_viewer_cause = has_logged_viewer_cause(event) || (event.get("cause") == "statement" &&
-                                                                     causes_.attribute_to_silence(event, plan_delay_s));
+    const bool has_viewer_cause =
+        has_logged_viewer_cause(event) || is_part_of_dispatch(event) ||
+        (event.get("cause") == "statement" && causes_.attribute_to_silence(event, plan_delay_s));
     if (!has_viewer_cause && has_fault_cause(event, context)) {
       ++fault_excused_change_count_;
       fault_change_times_[event.get_track()] = event.time;
@@ -199,6 +202,12 @@ class PlacementCheck : public Observer {
       context.report_violation("placement_changed", "the logged cause did not occur", event.fields);
     }
     assigned_hosts_[event.get("run_id")] = context.faults.find_host_index(event.fields.value("host", ""));
+  }
+
+  /// A run that becomes due gets all of its hosts, and keeps the cause of its creation.
+  bool is_part_of_dispatch(const Event& change) const {
+    const auto dispatch = dispatch_times_.find(change.fields.value("part_of", ""));
+    return dispatch != dispatch_times_.end() && change.time - dispatch->second <= plan_delay_s;
   }
 
   bool has_logged_viewer_cause(const Event& change) const {
@@ -294,6 +303,7 @@ class PlacementCheck : public Observer {
   std::map<TrackKey, double> fault_change_times_;
   /// By run id.
   std::map<std::string, std::optional<int>> assigned_hosts_;
+  std::map<std::string, double> dispatch_times_;
   std::map<int, Host> hosts_;
   RunTracker runs_;
   std::set<TrackKey> stated_tracks_;

@@ -4,6 +4,9 @@
 
 namespace playhead::sim {
 
+/// Returns the segments of the part of a split run that `change` creates, if it does.
+std::optional<SegmentSet> find_stripes(const Event& change);
+
 /// Follows each logged run through the segments that workers begin for it. Its rules hold whatever the viewers do,
 /// because a statement changes a run only through a logged change.
 class RunTracker {
@@ -55,7 +58,17 @@ class RunTracker {
     /// Until when the run may be dispatched as an idle one, and when it was, unless it has changed its host since.
     double dispatch_deadline = -infinite_time;
     std::optional<double> idle_dispatch_time;
+    /// For a part of a split run, its segments and the time of its creation.
+    std::optional<SegmentSet> stripes;
+    double creation_time = 0;
+    std::vector<std::string> parts;
   };
+
+  /// Returns whether `run` must make segment `index` of its range, or with `is_optional`, whether it may. Both differ
+  /// while its host may not know of a change of its parts.
+  bool is_assigned(const Run& run, SegmentIndex index, double time, bool is_optional) const;
+  /// Returns whether a cancelled part of `run` had segment `index`.
+  bool was_returned(const Run& run, SegmentIndex index) const;
 
   std::map<std::string, Run> runs_;
   SegmentKeySet started_segments_;

@@ -61,7 +61,7 @@ RpcMessage RpcCodec<RunAssignments>::encode(const RunAssignments& assignments, T
     for (const SegmentDemand& demand : run.demands) {
       demands.push_back(Json::array({tie_demand(demand), demand.first_deadline - now}));
     }
-    runs.push_back(Json::array({tie_run(run), std::move(demands)}));
+    runs.push_back(Json::array({tie_run(run), std::move(demands), run.share}));
   }
   return {.body = Json::array({tie_assignments(assignments), std::move(runs), tie_source_state(assignments.plan),
                                assignments.plan.trial_indexes, assignments.plan.unprepared})};
@@ -72,13 +72,14 @@ RunAssignments RpcCodec<RunAssignments>::decode(const RpcMessage& message, TimeP
   unpack_array(message.body.at(0), tie_assignments(assignments));
   unpack_array(message.body.at(2), tie_source_state(assignments.plan));
   message.body.at(3).get_to(assignments.plan.trial_indexes);
-  // The previous release does not send it.
+  // The previous release sends neither this nor a run's share.
   if (message.body.size() > 4) {
     message.body.at(4).get_to(assignments.plan.unprepared);
   }
   for (const Json& fields : message.body.at(1)) {
     Run& run = assignments.plan.runs.emplace_back();
     unpack_array(fields.at(0), tie_run(run));
+    run.share = fields.size() > 2 ? fields.at(2).get<double>() : 1;
     for (const Json& entry : fields.at(1)) {
       SegmentDemand& demand = run.demands.emplace_back();
       unpack_array(entry.at(0), tie_demand(demand));

@@ -1,6 +1,7 @@
 #include "film_owner/film_description.hpp"
 
 #include "coordination/wait_reports.hpp"
+#include "planner/run_split.hpp"
 
 namespace playhead {
 namespace {
@@ -16,8 +17,13 @@ SegmentKey find_awaited_segment(const FilmContext& film, const Playhead& playhea
 
 std::vector<RenditionId> list_slow_renditions(const FilmOwner& owner, NoMessage /*request*/) {
   std::vector<RenditionId> renditions = owner.get_saved().get_video_renditions();
+  const FilmContext& film = owner.get_context();
+  const std::int64_t host_count = film.options.pool_encoders
+                                      ? std::ssize(rank_profile_hosts(film.membership, film.record->profile,
+                                                                      film.record->id.value, maximum_split_host_count))
+                                      : 1;
   std::erase_if(renditions, [&](const RenditionId& rendition) {
-    return owner.get_placement().get_admission().can_keep_up(rendition, 1);
+    return owner.get_placement().get_admission().can_keep_up(rendition, 1, std::max(host_count, 1L));
   });
   return renditions;
 }

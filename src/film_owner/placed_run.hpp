@@ -13,10 +13,25 @@ struct PlacementCause {
   std::string detail;
   /// For the loss of saved segments, the first of them.
   std::optional<SegmentIndex> lost_index;
+  /// For a fault of one host of a split run, the run or the part that was on it.
+  std::optional<RunId> lost_run;
 };
 
 /// A statement causes a change of a throttled run only for this long.
 inline constexpr Duration cause_lifetime = 1s;
+
+/// Stripes of a split run that a further host makes. To that host it is a run with the same range and demands.
+struct RunPart {
+  RunId id;
+  HostId host;
+  SegmentSet segments;
+  double share = 0;
+  PlacementCause cause;
+  /// These two are as in PlacedRun.
+  std::optional<std::int64_t> first_revision;
+  bool is_confirmed = false;
+  bool is_throttled = false;
+};
 
 struct PlacedRun {
   Run run;
@@ -40,14 +55,33 @@ struct PlacedRun {
   bool is_readmission_refused = false;
   /// Whether the run gets only the swarm's spare throughput, because its member has more than a fair share.
   bool yields_swarm = false;
+  /// Each is on a host of its own. The run's host makes the segments that none of them has.
+  std::vector<RunPart> parts;
+  /// The statement, dispatch or fault for which `parts` may change, and its time. It is reset once it has been acted
+  /// on.
+  std::optional<std::pair<PlacementCause, TimePoint>> split_cause;
+  /// The hosts that have declined a part, or failed on one.
+  std::set<HostId> hosts_without_parts;
+
+  /// Returns the host that is to make segment `index`, if it has one.
+  std::optional<HostId> find_segment_host(SegmentIndex index) const;
 
   /// Returns the run with the urgencies at which it is carried out. The segments before `fetched_end` need no swarm, so
   /// they keep theirs.
   Run get_effective_run(SegmentIndex fetched_end = {}) const;
 };
 
-/// Logs and counts a change of `placed`. `action` is "created", "resized", "moved" or "cancelled".
+/// Returns why the runs of `host` must leave it, if they must.
+std::optional<PlacementCause> find_host_loss(const Membership& membership, const HostId& host);
+
+/// Logs and counts a change of `placed`. `action` is "created", "resized", "moved" or "cancelled". Its parts are
+/// resized and cancelled with it.
 void log_placement_change(const FilmContext& film, const std::string& action, const PlacedRun& placed,
                           const PlacementCause& cause);
+/// The same for one part of `placed`.
+void log_part_change(const FilmContext& film, const std::string& action, const PlacedRun& placed, const RunPart& part,
+                     const PlacementCause& cause);
+/// Logs and counts that `run` has been given `host`.
+void log_dispatch(const RunId& run, const HostId& host, const PlacementCause& cause);
 
 }  // namespace playhead

@@ -5,6 +5,8 @@ namespace {
 
 /// Covers the segments that an encoder may begin before its next assignment arrives.
 constexpr Duration source_lookahead = 10s;
+/// A split run's hosts learn their stripes this far beyond its cursor, which keeps the assignments small.
+constexpr Duration stripe_lookahead = 10min;
 
 }  // namespace
 
@@ -14,9 +16,13 @@ double RunAdmission::estimate_cost(const RenditionId& rendition) const {
              : film_.costs.estimate_cost(*film_.record, rendition);
 }
 
-bool RunAdmission::can_keep_up(const RenditionId& rendition, double rate) const {
-  const double core_count = measured_costs_ ? measured_costs_->core_count : maximum_cores_per_run;
-  return !needs_encoder(rendition) || estimate_cost(rendition) * rate <= std::min(core_count, maximum_cores_per_run);
+double RunAdmission::get_encoder_core_limit() const {
+  return std::min(measured_costs_ ? measured_costs_->core_count : maximum_cores_per_run, maximum_cores_per_run);
+}
+
+bool RunAdmission::can_keep_up(const RenditionId& rendition, double rate, std::int64_t encoder_count) const {
+  return !needs_encoder(rendition) ||
+         estimate_cost(rendition) * rate <= get_encoder_core_limit() * static_cast<double>(encoder_count);
 }
 
 RunLoad RunAdmission::estimate_load(const Run& run) const {
@@ -27,15 +33,27 @@ std::optional<RunLoad> RunAdmission::estimate_reduced_load(Run run) const {
   return drop_fast_demands(run, film_.get_encoding_horizon()) ? std::optional(estimate_load(run)) : std::nullopt;
 }
 
-void RunAdmission::add_to_plan(const Run& run, HostPlan& plan) const {
+void RunAdmission::add_to_plan(const Run& run, const SegmentFilter& filter, HostPlan& plan) const {
   plan.runs.push_back(measure_run(run));
   plan.is_source_uncertain = source_.is_uncertain();
   plan.is_swarm_unavailable = source_.is_unavailable();
   SegmentSet& missing = plan.missing[run.rendition];
-  for (const SegmentRange range : saved_.find_missing(run.rendition, run.range)) {
-    missing.insert(range);
+  SegmentRange listed = run.range;
+  if (filter) {
+    const SegmentIndex cursor = run.find_cursor(saved_.get_finished(run.rendition));
+    listed.end = std::min(listed.end, film_.timeline.find_end_after(cursor, stripe_lookahead));
   }
-  for (const SegmentRange range : list_unfetched_segments(run, source_lookahead)) {
+  for (const SegmentRange range : saved_.find_missing(run.rendition, listed)) {
+    missing.insert(range);
+    for (SegmentIndex index = range.begin; filter && index < range.end; ++index) {
+      if (!filter(index)) {
+        missing.erase(index);
+      }
+    }
+  }
+  // A part may be a whole run-ahead beyond the cursor.
+  for (const SegmentRange range :
+       list_unfetched_segments(run, source_lookahead + (filter ? film_.options.run_ahead : Duration()))) {
     plan.unfetched.insert(range);
   }
 }

@@ -25,6 +25,9 @@ struct SourceState {
   std::function<bool(SegmentIndex)> lacks_supplier;
 };
 
+/// Returns whether a host of a split run makes a segment.
+using SegmentFilter = std::function<bool(SegmentIndex)>;
+
 /// Estimates what one film's runs take of the encoders and of the swarm.
 class RunAdmission {
  public:
@@ -35,15 +38,18 @@ class RunAdmission {
   void record_costs(EncodingCosts costs) { measured_costs_ = std::move(costs); }
   /// Returns the core-seconds per film second.
   double estimate_cost(const RenditionId& rendition) const;
-  /// Returns whether one encoder makes `rendition` at `rate` film seconds per second.
-  bool can_keep_up(const RenditionId& rendition, double rate) const;
+  /// Returns the cores that one encoder can use.
+  double get_encoder_core_limit() const;
+  /// Returns whether `encoder_count` encoders make `rendition` at `rate` film seconds per second.
+  bool can_keep_up(const RenditionId& rendition, double rate, std::int64_t encoder_count = 1) const;
   RunLoad estimate_load(const Run& run) const;
 
   /// Returns the load of `run` without its playheads above normal speed, or nullopt if it lacks either kind.
   std::optional<RunLoad> estimate_reduced_load(Run run) const;
 
-  /// Adds `run` to `plan`, with what its encoder host needs to know about its segments.
-  void add_to_plan(const Run& run, HostPlan& plan) const;
+  /// Adds `run` to `plan`, with what its encoder host needs to know about its segments. `filter` is unset unless the
+  /// run is split.
+  void add_to_plan(const Run& run, const SegmentFilter& filter, HostPlan& plan) const;
   /// Returns what `run` takes of the swarm, or nullopt if the source of its next `duration` is complete.
   std::optional<SwarmLoad> estimate_swarm_load(const Run& run, Duration duration) const;
   std::optional<double> get_throughput_ratio() const { return source_.get_throughput_ratio(); }

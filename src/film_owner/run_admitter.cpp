@@ -239,6 +239,7 @@ Task<std::optional<HostChoice>> RunAdmitter::select_host(HostSelector& selector,
       co_return std::nullopt;
     }
     excluded.insert(*current_host);
+    std::ranges::transform(placed.parts, std::inserter(excluded, excluded.end()), &RunPart::host);
   }
   QueuedRun claimant = describe_claim(placed);
   const bool may_throttle = has_deadline(placed.run, film_.get_encoding_horizon()) && !current_host;
@@ -296,10 +297,8 @@ void RunAdmitter::admit(PlacedRun& placed, std::optional<HostChoice> choice) con
     log_placement_change(film_, "moved", placed, placed.cause);
   }
   if (choice) {
-    log_info("run_dispatched", {{"run_id", placed.run.id}, {"host", choice->host}, {"cause", placed.cause.name}});
-    get_counter("playhead_run_starts_total", "Runs that were given an encoder host, by the cause of the run.",
-                {{"cause", placed.cause.name}})
-        .Increment();
+    log_dispatch(placed.run.id, choice->host, placed.cause);
+    placed.split_cause = {placed.cause, film_.loop.now()};
   }
   placed.failure_cause.reset();
   placed.first_revision.reset();

@@ -1,26 +1,6 @@
 #include "film_owner/run_placement.hpp"
 
-#include "coordination/ownership.hpp"
-
 namespace playhead {
-namespace {
-
-/// Returns why the runs of `host` must leave it, if they must.
-std::optional<PlacementCause> find_host_loss(const Membership& membership, const HostId& host) {
-  if (!membership.is_reachable(host)) {
-    return PlacementCause{.name = "fault", .detail = fmt::format("host {} is unreachable", host)};
-  }
-  if (!is_host_leaving(membership, host)) {
-    return std::nullopt;
-  }
-  const HostInfo& info = membership.get_hosts().at(host);
-  if (!info.is_impaired()) {
-    return PlacementCause{.name = "operator", .detail = fmt::format("host {} is draining", host)};
-  }
-  return PlacementCause{.name = "fault", .detail = fmt::format("host {} is {}", host, info.is_sick ? "sick" : "slow")};
-}
-
-}  // namespace
 
 RunPlacement::RunPlacement(FilmContext& film, const SavedSegments& saved, SourceState source)
     : film_(film),
@@ -28,6 +8,7 @@ RunPlacement::RunPlacement(FilmContext& film, const SavedSegments& saved, Source
       table_(film, saved),
       admission_(film, saved, std::move(source)),
       admitter_(film, saved, table_, admission_),
+      splitter_(film, table_, admission_),
       links_(film, std::bind_front(&RunPlacement::handle_reply, this)) {}
 
 void RunPlacement::replan_rendition(const RenditionId& rendition, std::span<const SegmentDemand> demands,
@@ -41,6 +22,7 @@ void RunPlacement::dispatch_runs(const std::vector<RenditionId>& prepared) {
   end_finished_trials();
   replace_throttled_runs();
   admitter_.admit_due_runs();
+  splitter_.update_parts();
   admitter_.share_swarm();
   table_.check_invariants();
   send_assignments(prepared);
@@ -55,6 +37,8 @@ void RunPlacement::record_finished_job(const SegmentKey& key, const HostId& host
   PlacedRun* placed = table_.find_run(key.track.rendition, key.index);
   if (placed != nullptr && placed->status.find_host() == host) {
     placed->status = record_job_success(std::move(placed->status));
+  }
+  if (placed != nullptr && (placed->status.find_host() == host || placed->find_segment_host(key.index) == host)) {
     admitter_.admit_next_run(*placed);
   }
 }
@@ -62,7 +46,13 @@ void RunPlacement::record_finished_job(const SegmentKey& key, const HostId& host
 void RunPlacement::record_failed_job(const SegmentKey& key, const HostId& host, const Error& failure,
                                      RetryHost retry_host) {
   PlacedRun* placed = table_.find_run(key.track.rendition, key.index);
-  if (placed == nullptr || placed->status.find_host() != host) {
+  if (placed == nullptr) {
+    return;
+  }
+  const PlacementCause cause{.name = "fault",
+                             .detail = fmt::format("a job failed on host {}: {}", host, failure.what())};
+  if (placed->status.find_host() != host) {
+    splitter_.replace_part(*placed, host, cause);
     return;
   }
   if (retry_host == RetryHost::other) {
@@ -73,8 +63,6 @@ void RunPlacement::record_failed_job(const SegmentKey& key, const HostId& host, 
   const bool keeps_host =
       retry_host == RetryHost::any && !placed->status.failure && failure.get_code() == ErrorCode::encoder_failed;
   placed->status = record_job_failure(std::move(placed->status), failure, can_move && !keeps_host, film_.loop.now());
-  const PlacementCause cause{.name = "fault",
-                             .detail = fmt::format("a job failed on host {}: {}", host, failure.what())};
   placed->failure_cause.reset();
   if (can_move && keeps_host) {
     placed->failure_cause = {cause, film_.loop.now()};
@@ -91,7 +79,7 @@ std::vector<RenditionId> RunPlacement::list_faster_renditions(const SegmentKey& 
   }
   const double rate = admission_.estimate_load(placed->run).rate;
   std::vector<RenditionId> renditions;
-  if (!admission_.can_keep_up(key.track.rendition, rate)) {
+  if (!admission_.can_keep_up(key.track.rendition, rate, std::ssize(placed->parts) + 1)) {
     std::ranges::copy_if(saved_.get_video_renditions(), std::back_inserter(renditions),
                          [&](const RenditionId& rendition) { return admission_.can_keep_up(rendition, rate); });
   }
@@ -137,7 +125,16 @@ void RunPlacement::send_assignments(const std::vector<RenditionId>& prepared) {
       placed.first_revision = placed.first_revision.value_or(links_.get_version().revision + 1);
       HostPlan& plan = plans[choice->host];
       const SegmentIndex fetched_end = placed.yields_swarm ? admission_.find_fetched_end(placed.run) : SegmentIndex();
-      admission_.add_to_plan(placed.get_effective_run(fetched_end), plan);
+      Run run = placed.get_effective_run(fetched_end);
+      for (RunPart& part : placed.parts) {
+        part.first_revision = part.first_revision.value_or(links_.get_version().revision + 1);
+        admission_.add_to_plan(
+            {part.id, run.rendition, run.range, run.demands, 1, part.share},
+            [&](SegmentIndex index) { return part.segments.contains(index); }, plans[part.host]);
+        run.share -= part.share;
+      }
+      const auto is_own_segment = [&](SegmentIndex index) { return placed.find_segment_host(index) == choice->host; };
+      admission_.add_to_plan(run, placed.parts.empty() ? SegmentFilter() : is_own_segment, plan);
       for (const RenditionId& rendition : prepared | std::views::filter(needs_encoder)) {
         for (const SegmentRange range : saved_.find_missing(rendition, placed.run.range)) {
           plan.unprepared[rendition].insert(range);
@@ -159,6 +156,7 @@ void RunPlacement::handle_reply(const HostId& host, std::int64_t revision, const
     admission_.record_costs(*reply.costs);
   }
   for (PlacedRun& placed : table_.get_runs()) {
+    splitter_.handle_reply(placed, host, revision, reply);
     const bool is_declined = std::ranges::count(reply.declined, placed.run.id) > 0;
     // A host replies without costs if it has not applied the assignments.
     if (placed.status.find_host() != host || !placed.first_revision || revision < *placed.first_revision ||
@@ -169,6 +167,9 @@ void RunPlacement::handle_reply(const HostId& host, std::int64_t revision, const
     const bool is_partly_throttled = std::ranges::count(reply.partly_throttled, placed.run.id) > 0;
     placed.is_readmission_refused = std::ranges::count(reply.not_readmitted, placed.run.id) > 0;
     const bool was_confirmed = std::exchange(placed.is_confirmed, !is_declined);
+    if (!was_confirmed && placed.split_cause) {
+      film_.request_update();
+    }
     if (reply.costs) {
       placed.status.film_decline_count = 0;
     } else {

@@ -2,6 +2,7 @@
 
 #include "film_owner/encoder_links.hpp"
 #include "film_owner/run_admitter.hpp"
+#include "film_owner/run_splitter.hpp"
 
 namespace playhead {
 
@@ -55,6 +56,7 @@ class RunPlacement {
   RunTable table_;
   RunAdmission admission_;
   RunAdmitter admitter_;
+  RunSplitter splitter_;
   EncoderLinks links_;
 };
 

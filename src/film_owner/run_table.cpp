@@ -71,6 +71,9 @@ void RunTable::replan_rendition(const RenditionId& rendition, std::span<const Se
         placed.wait_cause = {cause, film_.loop.now()};
         placed.status = reconsider_run(std::move(placed.status));
       }
+      if (cause.viewer) {
+        placed.split_cause = {cause, film_.loop.now()};
+      }
       if (std::exchange(placed.run, run).range != run.range) {
         log_placement_change(film_, "resized", placed, cause);
       }

@@ -44,9 +44,9 @@ class RunTable {
   /// Returns where the encoders are working.
   std::vector<RunLocation> list_locations() const;
 
- private:
   RunId make_run_id();
 
+ private:
   const FilmContext& film_;
   const SavedSegments& saved_;
   std::vector<PlacedRun> runs_;

@@ -1,22 +1,13 @@
 #include "jobs/segment_job_queue.hpp"
 
 #include "core/track_profile.hpp"
-#include "encoder/cost_model.hpp"
+#include "jobs/nominal_cost.hpp"
 #include "planner/remux_scheduler.hpp"
 
 namespace playhead {
 namespace {
 
 constexpr std::size_t remembered_failure_count = 64;
-
-/// Returns the core-seconds per film second that `rendition` is expected to take before it has been measured. Decoding
-/// and scaling a source beyond 1080p adds to every rendition alike: at 2160p, twice the cost of a 1080p encoder.
-double get_nominal_cost(const FilmInfo& film, const RenditionId& rendition) {
-  constexpr double full_hd_pixel_count = 1920 * 1080;
-  constexpr double cost_per_extra_picture = 2.0 / 3;
-  const double extra_pictures = std::max(static_cast<double>(film.source_pixel_count) / full_hd_pixel_count - 1, 0.0);
-  return get_rendition_cost(rendition).cpu_s_per_film_s + cost_per_extra_picture * extra_pictures;
-}
 
 std::vector<WorkerSlot> make_slots(WorkerPool& pool) {
   std::vector<WorkerSlot> slots;

@@ -49,7 +49,7 @@ bool drop_fast_demands(Run& run, TimePoint horizon) {
 }
 
 RunLoad estimate_run_load(const Run& run, double cost, TimePoint horizon) {
-  RunLoad load{.rate = 0};
+  RunLoad load{.rate = 0, .share = run.share};
   const bool is_speculative = !has_deadline(run, horizon);
   for (const SegmentDemand& demand : run.demands) {
     if (is_speculative ? demand.urgency != Urgency::speculative : !is_due(horizon, demand)) {
@@ -58,7 +58,8 @@ RunLoad estimate_run_load(const Run& run, double cost, TimePoint horizon) {
     if (const double rate = is_speculative ? std::min(demand.rate, 1.0) : demand.rate; rate >= load.rate) {
       load.member = rate > load.rate || demand.member == load.member ? demand.member : AccountId();
       load.rate = rate;
-      load.core_count = std::max(cost * run.unsaved_fraction * load.rate, std::min(cost, minimum_run_core_count));
+      load.core_count =
+          std::max(cost * run.unsaved_fraction * run.share * load.rate, std::min(cost, minimum_run_core_count));
     }
     load.is_established = load.is_established || demand.is_established;
   }

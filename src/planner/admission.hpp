@@ -22,8 +22,10 @@ struct RunLoad {
   /// The playback rate of the fastest playheads, and their member.
   double rate = 1;
   AccountId member;
+  /// As in Run.
+  double share = 1;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunLoad, core_count, is_established, rate, member)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunLoad, core_count, is_established, rate, member, share)
 
 /// Returns whether a viewer waits for `run`, or reaches it by `horizon`.
 bool has_deadline(const Run& run, TimePoint horizon);

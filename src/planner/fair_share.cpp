@@ -11,7 +11,7 @@ constexpr double share_tolerance = 1e-6;
 void add_share(const RunLoad& run, double sign, MemberShares& shares) {
   if (run.member != AccountId()) {
     shares[run.member].core_count += sign * run.core_count;
-    shares[run.member].stream_count += sign * std::max(run.rate, 1.0);
+    shares[run.member].stream_count += sign * std::max(run.rate, 1.0) * run.share;
   }
 }
 

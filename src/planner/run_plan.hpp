@@ -17,6 +17,8 @@ struct Run {
   std::vector<SegmentDemand> demands;
   /// The part of the segments within the run-ahead of the cursor that need encoding. The owner sets it for admission.
   double unsaved_fraction = 1;
+  /// The part of the segments that the run's host makes; below 1 if the run is split.
+  double share = 1;
 
   /// Returns the first segment that is not `saved`. The run has ended if that is outside `range`.
   SegmentIndex find_cursor(const SegmentSet& saved) const { return saved.find_first_missing(range.begin); }

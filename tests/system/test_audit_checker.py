@@ -47,6 +47,10 @@ def make_change_after_loss(request_time, change_time, request=None, **fields):
     ]
 
 
+def make_part(time, action, **fields):
+    return make_change(time, run_id="part", part_of="run-1", action=action, **fields)
+
+
 def make_alternation(interval_s):
     return [make_begin(16 + step * interval_s, run_id=f"run-{step % 2}", index=6 + step) for step in range(10)]
 
@@ -276,6 +280,8 @@ def make_busy_slots(cpu_times_s):
         ("unstated_rendition_encoded", [make_begin(6, rendition="720p")]),
         ("run_not_logged", [make_begin(6, run_id="other")]),
         ("run_repositioned", [make_begin(6, index=4)]),
+        ("run_repositioned", [make_part(3, "created", stripes=[[4, 5]]), make_begin(6, index=4)]),
+        ("change_without_cause", [make_part(100, "created", stripes=[[4, 5]])]),
         ("run_repositioned", make_second_dispatch()),
         ("run_repositioned", make_second_dispatch(8)),
         ("run_repositioned", [*make_second_dispatch(90), make_unthrottling(97)]),

@@ -111,6 +111,61 @@ TEST_F(PlacementTest, AFaultIsACauseOnlyIfItWasInjected) {
   EXPECT_THAT(count_violations(), IsEmpty());
 }
 
+/// Host 1 makes segments 1, 2, 5 and 6 of run "a".
+class SplitPlacementTest : public PlacementTest {
+ protected:
+  SplitPlacementTest() { run.host_count = 4; }
+
+  void add_part(double time) {
+    add_placement(time, {{"run_id", "part"}, {"part_of", "a"}, {"stripes", Json::parse("[[1, 3], [5, 7]]")}});
+    add_event(time, "run_dispatched", {{"run_id", "part"}, {"host", "host-1"}});
+  }
+  void encode_in_part(double time, int index) { encode_segment(time, index, {{"run_id", "part"}, {"host_index", 1}}); }
+};
+
+TEST_F(SplitPlacementTest, EachHostPassesOverTheStripesOfTheOther) {
+  add_part(0.3);
+  encode_segment(10, 3);
+  encode_in_part(11, 1);
+  encode_in_part(12, 2);
+  encode_in_part(13, 5);
+  EXPECT_THAT(count_violations(), IsEmpty());
+  encode_segment(14, 7);
+  expect_violation("skipped an unsaved segment");
+}
+
+TEST_F(SplitPlacementTest, PartKeepsToItsStripes) {
+  add_part(0.3);
+  encode_in_part(11, 1);
+  encode_in_part(12, 2);
+  encode_in_part(13, 3);
+  expect_violation("outside every logged run");
+}
+
+TEST_F(SplitPlacementTest, RunLeavesTheStripesToItsPart) {
+  add_part(0.3);
+  encode_segment(10, 1);
+  expect_violation("outside every logged run");
+}
+
+TEST_F(SplitPlacementTest, SplitNeedsAStatementOrTheDispatchOfItsRun) {
+  add_part(20);
+  expect_violation("the logged cause did not occur");
+  add_event(19.5, "run_dispatched", {{"run_id", "a"}, {"host", "host-0"}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(SplitPlacementTest, RunGoesBackForTheStripesOfACancelledPart) {
+  add_part(0.3);
+  encode_segment(10, 3);
+  add_statement(20, {{"state", "paused"}});
+  add_placement(20.1, {{"run_id", "part"}, {"part_of", "a"}, {"action", "cancelled"}, {"cause", "statement"}});
+  encode_segment(21, 1);
+  EXPECT_THAT(count_violations(), IsEmpty());
+  encode_segment(30, 4);
+  expect_violation("skipped an unsaved segment");
+}
+
 /// Host 0 owns the film, host 1 encodes run "b", and the viewer uses host 2.
 class FaultScopeTest : public PlacementTest {
  protected:
