@@ -149,7 +149,7 @@ class Benchmark:
 def run_benchmark(environment: Environment, arguments: argparse.Namespace) -> None:
     def is_converted() -> bool:
         time.sleep(1)
-        return count_keys(cluster, "catalogue") > arguments.films
+        return bool(count_keys(cluster, "catalogue") > arguments.films)
 
     record = make_record(environment)
     cluster = environment.start_cluster(arguments.hosts, {"log_level": "info"})

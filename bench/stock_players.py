@@ -43,6 +43,9 @@ class Mpv:
         self._run_command("seek", position_s, "absolute+exact" if is_exact else "absolute+keyframes")
         self._wait_for_picture()
 
+    def toggle_pause(self) -> None:
+        self._run_command("cycle", "pause")
+
     def get_position_s(self) -> float:
         return float(self._run_command("get_property", "time-pos"))
 
@@ -91,6 +94,9 @@ class Vlc:
 
     def seek(self, position_s: float) -> None:
         self._run_until_picture(f"seek {round(position_s)}")
+
+    def toggle_pause(self) -> None:
+        print("pause", file=self._process.stdin, flush=True)
 
     def get_position_s(self) -> float | None:
         """Return whole seconds, or None if nothing is playing."""

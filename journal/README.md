@@ -15,6 +15,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [A catalogue of 10,000 films](large-catalogue.md)
 - [Upgrades](upgrades.md)
 - [Revocation](revocation.md)
+- [Members' progress and devices](member-state.md)
 
 ## The fleet
 

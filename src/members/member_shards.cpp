@@ -151,8 +151,10 @@ Task<> MemberShards::save_journal() {
 }
 
 Task<> MemberShards::write_back_periodically() {
-  while (true) {
+  for (int scrubbed_shard = 0;; scrubbed_shard = (scrubbed_shard + 1) % member_shard_count) {
     co_await loop_.sleep_for(write_back_check_interval);
+    // The next comparison reads the file again, so damage is found within half a day.
+    digests_.erase(scrubbed_shard);
     for (const int shard : co_await list_shards()) {
       if (!journal_.contains(shard) || loop_.now() < journal_.at(shard).oldest_write_time + write_back_delay) {
         continue;

@@ -69,7 +69,7 @@ MemberStore::MemberStore(Rpc& rpc, HostDirectory& hosts, StateFiles files)
   });
 }
 
-Task<Fields> MemberStore::read_record(std::string record) {
+Task<Fields> MemberStore::read_record(const std::string& record) {
   const FieldQuery query{get_member_shard(record), record + "/"};
   return read_fields(query);
 }

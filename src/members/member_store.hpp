@@ -16,7 +16,7 @@ class MemberStore {
   MemberStore(Rpc& rpc, HostDirectory& hosts, StateFiles files);
 
   /// Returns the fields of `record` by name. Throws ErrorCode::no_quorum if the hosts that answer may lack some.
-  Task<Fields> read_record(std::string record);
+  Task<Fields> read_record(const std::string& record);
   /// Sets fields by name, and returns once two hosts have synced them, in two sites if there are two. Throws
   /// ErrorCode::no_quorum otherwise, after which the write may still take effect.
   Task<> write_record(std::string record, std::map<std::string, Json> values, Timestamp written_at);

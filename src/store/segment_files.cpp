@@ -172,7 +172,7 @@ StoreVerification SegmentFiles::verify_segments() const {
       verify_segment(key, result);
     }
   }
-  for (const fs::path directory : {"torrents", "catalogue"}) {
+  for (const fs::path directory : {"torrents", "catalogue", "members"}) {
     for (const std::string& name : try_list_file_names(data_directory_ / directory, result.unreadable)) {
       verify_metadata(data_directory_ / directory / name, directory / name, result);
     }

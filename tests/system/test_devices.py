@@ -139,3 +139,22 @@ def test_film_stopped_in_mpv_resumes_at_another_host_after_a_crash(environment, 
     home.kill()
     other = cluster.list_running_hosts()[0]
     assert get_position_s(other) == pytest.approx(stopped_at_s, abs=10)
+
+
+@pytest.mark.xfail(reason="mpv sends no request for a seek within its cache", raises=AssertionError, strict=True)
+def test_seek_within_the_cache_of_mpv_moves_the_position(series_host, call_as_member, tmp_path):
+    url = call_as_member(series_host, "POST", "/v1/me/devices")["url"]
+    film_id = series_host.call_api("GET", "/v1/films")["films"][0]["film_id"]
+    link_url = f"{url}play/{film_id}/original"
+    # Once the host has the whole file, mpv has it at once too.
+    send_request("GET", link_url)
+
+    def get_position_s():
+        return call_as_member(series_host, "GET", f"/v1/me/films/{film_id}")["position_s"]
+
+    with closing(Mpv(tmp_path, [])) as mpv:
+        mpv.open_url(link_url, 0)
+        wait_until(get_position_s, "a position to be recorded")
+        mpv.seek(200)
+        wait_until(lambda: mpv.get_position_s() >= 207, "mpv to play on")
+    assert get_position_s() == pytest.approx(207, abs=10)

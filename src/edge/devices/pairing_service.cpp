@@ -66,15 +66,15 @@ Task<Json> PairingService::call_first_host(RpcMethod<Request, Json> method, std:
   co_return co_await rpc_.call(host, method, std::move(request), options);
 }
 
-Task<Json> PairingService::begin_pairing(std::string name, std::string address) {
+Task<Json> PairingService::begin_pairing(const std::string& name, std::string address) {
   return call_first_host(begin_method, {make_label(name, max_name_size), std::move(address)});
 }
 
-Task<Json> PairingService::poll_pairing(std::string secret) {
+Task<Json> PairingService::poll_pairing(const std::string& secret) {
   return call_first_host(poll_method, make_label(secret, max_name_size));
 }
 
-Task<Json> PairingService::approve_pairing(TokenClaims owner, std::string code, std::string name) {
+Task<Json> PairingService::approve_pairing(TokenClaims owner, const std::string& code, const std::string& name) {
   require_device_manager(owner);
   return call_first_host(approve_method,
                          {normalize_code(code), make_label(name, max_name_size), *owner.subject, owner.issued_at_s});
@@ -142,6 +142,7 @@ void PairingService::make_room() {
     ++counts[pairing->address];
   }
   std::vector<std::tuple<std::int64_t, TimePoint, std::string>> ranking;
+  ranking.reserve(pairings_.size());
   for (const auto& [code, pairing] : pairings_) {
     ranking.emplace_back(-counts.at(pairing->address), pairing->expires_at, code);
   }

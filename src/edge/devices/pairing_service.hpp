@@ -16,12 +16,12 @@ class PairingService {
   PairingService(Rpc& rpc, Membership& membership, DeviceRegistry& devices);
 
   /// Returns {"code", "secret", "expires_in_s"}. `address` is the client's.
-  Task<Json> begin_pairing(std::string name, std::string address);
+  Task<Json> begin_pairing(const std::string& name, std::string address);
   /// Returns {"state"}, with "token" and "device_id" once approved. Throws ErrorCode::not_found.
-  Task<Json> poll_pairing(std::string secret);
+  Task<Json> poll_pairing(const std::string& secret);
   /// Returns Device::describe(). An empty `name` keeps the browser's own. Throws ErrorCode::not_found or
   /// limit_exceeded.
-  Task<Json> approve_pairing(TokenClaims owner, std::string code, std::string name);
+  Task<Json> approve_pairing(TokenClaims owner, const std::string& code, const std::string& name);
 
  private:
   struct Pairing {

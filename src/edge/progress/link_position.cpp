@@ -14,6 +14,8 @@ constexpr double max_flush_distance_s = 5;
 constexpr double contiguity_tolerance_s = 1;
 /// A player that reconnects or switches its rendition may read this much again.
 constexpr double max_repeated_s = 20;
+/// Between a stored estimate and the first read at another host, a player reads on, or loses what is in transit.
+constexpr double max_takeover_distance_s = 60;
 /// Players read the first seconds of every track.
 constexpr Duration track_confirmation_time = 15s;
 
@@ -27,7 +29,7 @@ void LinkPositionEstimator::record_read(double start_s, double end_s, TimePoint 
     const double kept_played_s = updated_at_ && std::abs(start_s - position_s_) <= max_flush_distance_s ? played_s_ : 0;
     *this = {};
     played_s_ = kept_played_s;
-    position_s_ = start_s;
+    seek_s_ = position_s_ = start_s;
     read_s_ = end_s;
     updated_at_ = now;
     return;
@@ -51,6 +53,13 @@ void LinkPositionEstimator::record_presence(TimePoint now) {
 
 std::optional<double> LinkPositionEstimator::get_position_s() const {
   return has_played() ? std::optional(position_s_) : std::nullopt;
+}
+
+void LinkPositionEstimator::continue_from(double position_s, double read_s) {
+  if (std::abs(seek_s_ - read_s) <= max_takeover_distance_s) {
+    const double resumed_s = position_s + std::clamp(seek_s_ - read_s, 0.0, max_presence_gap_s);
+    position_s_ -= std::max(seek_s_ - resumed_s, 0.0);
+  }
 }
 
 bool LinkPositionEstimator::has_played() const { return played_s_ >= min_played_s; }

@@ -19,12 +19,17 @@ class LinkPositionEstimator {
   /// Returns nullopt until the player has played for a few seconds since its seek, so that a probe is no position.
   std::optional<double> get_position_s() const;
   bool has_read(double position_s) const;
+  double get_read_s() const { return read_s_; }
+  /// Takes over from another host's estimator, whose values these were. It has no effect unless the latest seek looks
+  /// like the continuation of those reads.
+  void continue_from(double position_s, double read_s);
 
  private:
   bool has_played() const;
   void advance(double duration_s);
 
   std::optional<TimePoint> updated_at_;
+  double seek_s_ = 0;
   /// Since the latest seek.
   double played_s_ = 0;
   double position_s_ = 0;

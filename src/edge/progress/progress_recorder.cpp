@@ -13,7 +13,12 @@ constexpr Duration max_clocked_time = 5s;
 /// How long an inactive playback is kept: long if it is unsaved, or a link that may only have paused.
 constexpr Duration long_lifetime = 6h;
 constexpr Duration short_lifetime = 2min;
+constexpr Duration takeover_delay = 3s;
 constexpr Duration save_poll_interval = 20ms;
+
+/// The field with the latest estimate for a link of the member's device: its key, its position and what it has read.
+std::string get_estimate_name(const ViewingId& id) { return "link/" + id.claims.device; }
+using StoredEstimate = std::tuple<ViewerKey, double, double>;
 
 }  // namespace
 
@@ -95,6 +100,10 @@ ProgressRecorder::Playback& ProgressRecorder::get_playback(const ViewingId& id) 
   std::shared_ptr<Playback>& playback = playbacks_[id.key];
   if (!playback) {
     playback = std::make_shared<Playback>(id);
+    if (id.claims.is_link() && !id.claims.member_name.empty()) {
+      playback->is_taking_over = true;
+      loop_.spawn(take_over_link(playback));
+    }
   }
   playback->active_at = loop_.now();
   return *playback;
@@ -108,9 +117,27 @@ void ProgressRecorder::set_position(Playback& playback, double position_s) {
   }
 }
 
+/// A player that reconnects after a restart or a failover reads on from the end of its buffer, which is no seek.
+Task<> ProgressRecorder::take_over_link(std::shared_ptr<Playback> playback) {
+  const ScopeExit on_exit([&playback] { playback->is_taking_over = false; });
+  // By then the video has been requested too, and the previous home is known to have failed.
+  co_await loop_.sleep_for(takeover_delay);
+  try {
+    const Fields fields = co_await members_.read_record(playback->id.claims.member.value);
+    if (const auto field = fields.find(get_estimate_name(playback->id)); field != fields.end()) {
+      const auto [key, position_s, read_s] = Json::parse(field->second.value).get<StoredEstimate>();
+      if (key == playback->id.key) {
+        playback->estimator.continue_from(position_s, read_s);
+      }
+    }
+  } catch (const Error& error) {
+    log_debug("link_estimate_not_read", {{"viewer", playback->id.key}, {"reason", error.what()}});
+  }
+}
+
 void ProgressRecorder::update_link(Playback& playback) {
   if (const std::optional<double> position_s = playback.estimator.get_position_s();
-      position_s && position_s != playback.position_s) {
+      position_s && position_s != playback.position_s && !playback.is_taking_over) {
     set_position(playback, *position_s);
     limiter_.record_playback(playback.id, loop_.now());
   }
@@ -152,6 +179,10 @@ void ProgressRecorder::start_save(const std::shared_ptr<Playback>& playback) {
     playback->save_started_at = loop_.now();
     FieldValues values = make_position_fields(*film, *playback->position_s);
     values.merge(FieldValues(playback->unsaved_tracks));
+    if (playback->id.claims.is_link()) {
+      values[get_estimate_name(playback->id)] =
+          StoredEstimate(playback->id.key, *playback->position_s, playback->estimator.get_read_s());
+    }
     playback->is_saving = true;
     loop_.spawn(write_fields(playback, std::move(values), playback->changed_at));
   }

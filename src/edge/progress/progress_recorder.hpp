@@ -44,6 +44,8 @@ class ProgressRecorder {
     bool is_attached = false;
     Generation generation;
     LinkPositionEstimator estimator;
+    /// The estimate of the link's previous home has yet to be read.
+    bool is_taking_over = false;
     std::map<RenditionKind, LinkTrackDetector> track_detectors;
     FieldValues unsaved_tracks;
     TimePoint save_started_at = TimePoint::min();
@@ -52,6 +54,7 @@ class ProgressRecorder {
 
   Playback& get_playback(const ViewingId& id);
   void set_position(Playback& playback, double position_s);
+  Task<> take_over_link(std::shared_ptr<Playback> playback);
   void update_link(Playback& playback);
   void start_save(const std::shared_ptr<Playback>& playback);
   Task<> write_fields(std::shared_ptr<Playback> playback, FieldValues values, Timestamp changed_at);

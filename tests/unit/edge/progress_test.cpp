@@ -85,6 +85,21 @@ TEST_F(ProgressTest, ALinkThatReadsFarAheadRecordsThePictureFromAnyHost) {
   EXPECT_NEAR(get_position_s(1), 240, 3);
 }
 
+TEST_F(ProgressTest, ALinksBufferIsNoSeekForItsNextHome) {
+  start_hosts(3);
+  const TestViewing link = open_as(ada, true);
+  const int other = (link.hosts[0] + 1) % 3;
+  for (int index = 100; index < 200; ++index) {
+    if (index == 180) {
+      kill_host(link.hosts[0]);
+    }
+    owner.produced_indexes.insert(index);
+    ASSERT_EQ(send_request(other, {"GET", fmt::format("{}/360p/{}.m4s", link.path, index)}), "ok");
+    cluster.time.advance(index < 160 ? 0s : 2s);
+  }
+  EXPECT_NEAR(get_position_s(other), 280, 10);
+}
+
 TEST_F(ProgressTest, TheCreditsMarkAFilmAsWatched) {
   start_hosts(1);
   TestViewing viewing = open_as(ada, false);

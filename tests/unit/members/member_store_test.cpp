@@ -50,6 +50,7 @@ class MemberStoreTest : public testing::Test, public TestFleet {
       co_await host.cluster.leave();
     };
     std::vector<Future<>> stops;
+    stops.reserve(numbers.size());
     for (const int number : numbers) {
       stops.push_back(start_task(get_host(number).loop, stop_host(get_host(number), stores.at(number))));
     }
