@@ -66,5 +66,25 @@ allocator preloaded into both servers; the ratio to nginx within and outside the
 |---|---|---|
 | 49%, 30%, 97 MB | 66%, 35%, 88 MB | 54%, 31%, 126 MB |
 
-The differences are within that machine's noise, and none comes near 70% outside the cache, so glibc stays. On an idle
-machine it gives 85% and 39%.
+The differences were within that machine's noise, and none came near 70% outside the cache, so glibc stayed at first. On an idle
+machine it gave 85% and 39%.
+
+## CPU time per request
+
+Rates on a shared machine hid what CPU time shows. With 600 segments on four Xeon cores the event loop was saturated, and a tenth of the
+process's time went to faulting in the pages that glibc had just trimmed. 48 blocking threads took turns, so each read began on a cold thread with an
+arena of its own. Microseconds per request, two runs of 4 s each, at a load average of 40 to 110:
+
+| Change | Process | Event loop | Threads | Peak RSS |
+|---|---|---|---|---|
+| None | 627, 695 | 143, 148 | 53 | 155 MB |
+| glibc, with higher trim and mmap thresholds and a larger thread cache | 540, 596 | 117, 127 | 53 | 284 MB |
+| jemalloc | 539, 581 | 120, 117 | 53 | 187 MB |
+| **tcmalloc** | 517, 538 | 104, 104 | 53 | 107 MB |
+| **The same, with threads on demand, and a file cached only at its second read** | 401, 370; under `perf` 522, 539 | 89, 78 | 19 | 119 MB |
+
+The last two changes were not timed apart. Caching less had been slower with glibc, for the reason above.
+
+What remains is 32% in `sendmsg`, a quarter of it the kernel zeroing the socket's pages, 19% in `pread`, 6% in the checksum, and a flat 35% in
+coroutines, strings and the allocator. `vmsplice` would send the private copy without a second one, but nothing tells when a local client has read
+those pages, so the buffer could never be reused safely. It was not built.

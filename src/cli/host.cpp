@@ -8,9 +8,9 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/signal_set.hpp>
 #include <fcntl.h>
-#include <malloc.h>
 #include <sys/file.h>
 
+#include "cli/free_memory.hpp"
 #include "cli/replace_process.hpp"
 #include "cli/roles/coordination.hpp"
 #include "cli/roles/production.hpp"
@@ -50,14 +50,6 @@ FileDescriptor lock_data_directory(const std::filesystem::path& directory) {
     std::this_thread::sleep_for(20ms);
   }
   return lock;
-}
-
-/// malloc keeps the free pages in the middle of its heaps, so a peak such as an import's would stay resident.
-Task<> return_free_memory(EventLoop& loop) {
-  while (true) {
-    co_await loop.sleep_for(1min);
-    co_await run_blocking(loop, [] { ::malloc_trim(0); });
-  }
 }
 
 std::vector<std::string> list_interface_addresses(const HostPort& bound_address) {

@@ -9,10 +9,10 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/redirect_error.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <boost/asio/thread_pool.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/version.hpp>
 
+#include "core/blocking_pool.hpp"
 #include "core/error.hpp"
 #include "core/exponential_backoff.hpp"
 #include "core/failure_policy.hpp"
@@ -84,7 +84,7 @@ struct EventLoop::State {
   std::map<std::uint64_t, Suspension*> suspensions;
   std::uint64_t next_id = 0;
   bool is_shutting_down = false;
-  std::optional<asio::thread_pool> blocking_pool;
+  std::optional<BlockingPool> blocking_pool;
 };
 
 EventLoop::EventLoop(std::size_t blocking_thread_count, Clock clock, std::optional<std::uint64_t> seed,
@@ -108,7 +108,7 @@ void EventLoop::post(std::function<void()> callback) { asio::post(state_->io_con
 
 void EventLoop::post_blocking(std::function<void()> work) {
   if (state_->blocking_pool) {
-    asio::post(*state_->blocking_pool, std::move(work));
+    state_->blocking_pool->post(std::move(work));
   } else {
     work();
   }

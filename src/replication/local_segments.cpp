@@ -21,6 +21,7 @@ LocalSegments::LocalSegments(EventLoop& loop, SegmentStore& store, CatalogueRepl
       store_(store),
       catalogue_(catalogue),
       cache_(cache_bytes),
+      recent_reads_(cache_bytes),
       catalogue_subscription_(catalogue.subscribe([this](const FilmId& film) {
         purge_if_removed(film);
         purge_other_sources(film);
@@ -92,8 +93,13 @@ Task<OptionalSegment> LocalSegments::load_segment(SegmentKey key) {
   const ScopeExit on_exit([&] { loads_.erase(key); });
   auto segment = co_await store_.read_segment(key);
   // The readers of a media index keep it in parsed form.
-  if (segment && key != make_media_index_key(key.track.film, key.track.profile)) {
+  if (!segment || key == make_media_index_key(key.track.film, key.track.profile)) {
+    co_return segment;
+  }
+  if (recent_reads_.find(key)) {
     cache_segment(key, *segment);
+  } else {
+    recent_reads_.insert(key, {}, segment->bytes.size() + cache_entry_overhead);
   }
   co_return segment;
 }
