@@ -12,7 +12,7 @@ include(cmake/targets.cmake)
 
 foreach(directory IN ITEMS src/core src/planner src/media src/store src/swarm src/encoder src/net src/cluster
                            src/catalogue src/replication src/fleet src/members src/coordination src/library src/migration src/source src/indexing
-                           src/jobs src/encoder_host src/film_owner src/edge src/cli
+                           src/import src/jobs src/encoder_host src/film_owner src/edge src/cli
                            sim web bench packaging)
   add_subdirectory(${directory})
 endforeach()

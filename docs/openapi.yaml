@@ -219,7 +219,230 @@ paths:
         may have it does not answer or cannot read its files, the reply is `host_unreachable`.
       security: *viewer
       responses:
-        "200": {description: At most 640 by 640 pixels., content: {image/jpeg: {}}}
+        "200":
+          description: A JPEG image of at most 640 by 640 pixels, or the image that has replaced it.
+          content: {image/jpeg: {}, image/png: {}, image/webp: {}}
+        default: *error
+    put:
+      summary: Replace a film's poster
+      description: The image is stored as it is, and may have 4 MiB. The film's `poster_url` changes.
+      security: *admin
+      requestBody: {required: true, content: {image/jpeg: {}, image/png: {}, image/webp: {}}}
+      responses:
+        "200": *film_reply
+        default: *error
+    delete:
+      summary: Show the film's own poster again
+      security: *admin
+      responses:
+        "200": *film_reply
+        default: *error
+
+  /v1/uploads/plan:
+    post:
+      summary: Group local files into films by their names and sizes
+      description: It changes nothing. import.md describes the steps of an upload.
+      security: *admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                files:
+                  type: array
+                  maxItems: 20000
+                  items: {type: object, required: [path, size], properties: {path: {type: string}, size: {type: integer}}}
+            example: {files: [{path: Film/Film.mkv, size: 1000000}, {path: Film/Film.en.srt, size: 100}, {path: Film/a.txt, size: 1}]}
+      responses:
+        "200":
+          description: Each `index` is that of a file in the request. A film's first file is its video.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [films, skipped]
+                properties:
+                  films:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, files, nfo_indexes]
+                      properties:
+                        name: {type: string}
+                        files: {type: array, items: {type: object, required: [index, path]}}
+                        nfo_indexes: {type: array, items: {type: integer}}
+                  skipped: {type: array, items: {type: object, required: [index, reason]}}
+        default: *error
+
+  /v1/uploads/matches:
+    get:
+      summary: Find the films that may have a local video
+      security: *admin
+      parameters:
+        - {name: size, in: query, schema: {type: integer}, example: 1000000}
+        - name: digest
+          in: query
+          description: The first 16 bytes of the SHA-256 of the video's size, a colon and its piece hashes, in hexadecimal.
+          schema: {type: string}
+      responses:
+        "200":
+          description: The upload with that digest, or else the films from torrents whose video has that size.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [uploaded_film_id, film_ids]
+                properties: {uploaded_film_id: {type: [string, "null"]}, film_ids: {type: array, items: {type: string}}}
+        default: *error
+
+  /v1/uploads:
+    post:
+      summary: Add a film whose bytes will be uploaded
+      description: Idempotent. If a film has been uploaded with the same video, under any name, the reply names that one.
+      security: *admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, files]
+              properties:
+                name: {type: string, description: The title is derived from it.}
+                files:
+                  type: array
+                  description: The video, and then the files that accompany it.
+                  items:
+                    type: object
+                    required: [path, size, piece_hashes]
+                    properties:
+                      path: {type: string}
+                      size: {type: integer, minimum: 1}
+                      piece_hashes: {type: string, description: "In base64, the SHA-1 of each 4 MiB. The last is padded with zeros."}
+                nfo_files:
+                  type: array
+                  maxItems: 2
+                  description: A later one takes precedence.
+                  items: {type: object, required: [path, content], properties: {content: {type: string, description: In base64.}}}
+            example: {name: Film (1999), files: [{path: Film.mkv, size: 1, piece_hashes: AAAAAAAAAAAAAAAAAAAAAAAAAAA=}]}
+      responses:
+        "200":
+          description: The film, and a warning for each .nfo file that is ignored.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [film_id, is_new, warnings]
+                properties: {film_id: {type: string}, is_new: {type: boolean}, warnings: {type: array, items: {type: string}}}
+        default: *error
+
+  /v1/films/{film_id}/upload:
+    parameters: *film
+    post:
+      summary: Keep a film, and list the parts that the library lacks
+      description: >
+        Send the parts and repeat the request until `is_kept`. It also works for a film from a torrent. The reply is `disk_full`
+        if the film does not fit, and the film's failure if it cannot be indexed; an upload that has never played is then removed.
+      security: *admin
+      parameters:
+        - &own_file_only
+          name: own_file_only
+          in: query
+          description: >
+            Parts leave out the bytes of other files, so a piece that a file shares with another is not verified. It is for a
+            sender that has a checksum of its own.
+          schema: {type: boolean, default: false}
+      responses:
+        "200":
+          description: The missing parts, and the torrent's files that they consist of.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [film_id, title, is_kept, source, files, parts]
+                properties:
+                  is_kept: {type: boolean, description: "The film plays, and all its copies are durable."}
+                  source: {type: object, description: As in a film's description.}
+                  files: {type: array, items: {type: object, required: [file_index, path, size]}}
+                  parts:
+                    type: array
+                    items:
+                      type: object
+                      required: [url, is_video, is_optional, extents]
+                      properties:
+                        url: {type: string, description: A path on any host.}
+                        is_video: {type: boolean, description: It is of the video or of an audio file.}
+                        is_optional: {type: boolean, description: It is of a font or a poster.}
+                        extents:
+                          type: array
+                          description: The part's body is their concatenation.
+                          items: {type: object, required: [file_index, offset, size]}
+        default: *error
+
+  /v1/films/{film_id}/upload/{stored_file}/{chunk}:
+    parameters:
+      - {$ref: "#/components/parameters/FilmId"}
+      - {name: stored_file, in: path, required: true, schema: {type: integer}, example: 0}
+      - {name: chunk, in: path, required: true, schema: {type: integer}, example: 0}
+    put:
+      summary: Send one part
+      description: It returns once the part is durable. The reply is `source_damaged` if the body does not match the torrent.
+      security: *admin
+      parameters: [*own_file_only]
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        default: *error
+
+  /v1/films/{film_id}/files:
+    parameters: *film
+    get:
+      summary: List the files of its torrent that a film consists of
+      security: *admin
+      responses:
+        "200":
+          description: The video comes first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [files]
+                properties:
+                  files:
+                    type: array
+                    items:
+                      type: object
+                      required: [file_index, path, size, is_source, is_stored]
+                      properties:
+                        is_source: {type: boolean, description: It is the video or is appended to it.}
+                        is_stored: {type: boolean, description: Reachable hosts have all of it.}
+        default: *error
+
+  /v1/films/{film_id}/files/{file_index}:
+    parameters:
+      - {$ref: "#/components/parameters/FilmId"}
+      - {name: file_index, in: path, required: true, schema: {type: integer}, example: 0}
+    get:
+      summary: Read a range of a film's file from the library, as background traffic
+      security: *admin
+      parameters:
+        - {name: offset, in: query, schema: {type: integer, default: 0}}
+        - {name: size, in: query, required: true, schema: {type: integer, minimum: 1, maximum: 16777216}, example: 100}
+      responses:
+        "200":
+          description: The header `Playhead-Checksum` has the body's XXH3-64 in hexadecimal.
+          content: {application/octet-stream: {}}
+        default: *error
+
+  /v1/films/{film_id}/torrent:
+    parameters: *film
+    get:
+      summary: Get a film's .torrent file
+      security: *admin
+      responses:
+        "200": {description: It may hold a passkey., content: {application/x-bittorrent: {}}}
         default: *error
 
   /v1/films/{film_id}/activity:
@@ -374,6 +597,38 @@ paths:
                 required: [film_id, restored, is_removed]
                 properties:
                   {film_id: {type: string}, restored: {type: boolean}, is_removed: {type: boolean}}
+        default: *error
+
+  /v1/revocation-state:
+    get:
+      summary: Export one page of the revocations of members, devices and links
+      security: *admin
+      parameters:
+        - {name: after, in: query, description: The previous page's `next`., schema: {type: string}}
+      responses:
+        "200":
+          description: "`next` is null on the last page."
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries, next]
+                properties:
+                  entries: {type: array, items: {type: object, required: [key, member, revoked_at_s]}}
+                  next: {type: [string, "null"]}
+        default: *error
+    post:
+      summary: Restore exported revocations with their original times
+      description: It can be repeated, and undoes no later revocation.
+      security: *admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [entries], properties: {entries: {type: array, maxItems: 100}}}
+            example: {entries: [{key: member-AAAAAAAAAAAA, member: ada, revoked_at_s: 1700000000}]}
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
         default: *error
 
   /v1/hosts:
@@ -1179,6 +1434,8 @@ components:
             renditions: {type: array, items: {type: string}, description: Empty for every video rendition.}
             failure: {oneOf: [{type: "null"}, {$ref: "#/components/schemas/Error"}]}
         prepared_renditions: {type: array, items: {type: string}, description: For an admin. Only a reserve for new segments is evicted later.}
+        is_upload: {type: boolean, description: "For an admin. The film has no swarm, so it cannot be released."}
+        is_released: {type: boolean, description: For an admin.}
         source:
           type: [object, "null"]
           description: For an admin, what the library holds of the film. Null if the film's owner does not answer.
@@ -1195,7 +1452,7 @@ components:
           description: Why the film is still in state `indexing`.
           required: [reason, peer_count, message, detail]
           properties:
-            reason: {enum: [queued, connecting, no_peers, choked, dead, downloading, no_owner]}
+            reason: {enum: [queued, uploading, connecting, no_peers, choked, dead, downloading, no_owner]}
             peer_count: {type: integer}
             message: {type: string}
             detail: {type: string, description: Why peers may be missing. Empty for a viewer token.}

@@ -22,6 +22,7 @@ LAYERS = [
     {"migration"},
     {"source"},
     {"indexing"},
+    {"import"},
     {"jobs"},
     {"encoder_host", "film_owner", "edge"},
     {"cli"},

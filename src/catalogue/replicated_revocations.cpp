@@ -71,6 +71,25 @@ std::vector<Revocation> ReplicatedRevocations::list_member_revocations() const {
   return members;
 }
 
+std::vector<Revocation> ReplicatedRevocations::list_revocations(const std::string& after, std::size_t count) const {
+  std::map<std::string_view, std::string_view> values;
+  for (const ShardedMap::Shard& shard : map_.get_copy().get_shards()) {
+    for (auto item = shard.upper_bound(after);
+         item != shard.end() && (values.size() < count || item->first < values.rbegin()->first); ++item) {
+      values.emplace(item->first, item->second.value);
+      if (values.size() > count) {
+        values.erase(std::prev(values.end()));
+      }
+    }
+  }
+  std::vector<Revocation> revocations;
+  revocations.reserve(values.size());
+  for (const auto& [key, value] : values) {
+    revocations.push_back(parse_revocation(value));
+  }
+  return revocations;
+}
+
 std::size_t ReplicatedRevocations::count_revocations() const {
   const auto& shards = map_.get_copy().get_shards();
   return std::transform_reduce(shards.begin(), shards.end(), 0UL, std::plus(), std::ranges::size) -

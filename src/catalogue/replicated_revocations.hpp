@@ -29,6 +29,7 @@ class ReplicatedRevocations : public Revocations, private ReplicatedMap::Mediato
 
   const Revocation* find_revocation(const std::string& key) const override;
   std::vector<Revocation> list_member_revocations() const override;
+  std::vector<Revocation> list_revocations(const std::string& after, std::size_t count) const override;
   std::size_t count_revocations() const override;
   bool is_current() const override { return !gate_ || gate_->is_current(); }
   Task<> wait_until_current() override;

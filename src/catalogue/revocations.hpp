@@ -35,6 +35,8 @@ class Revocations {
   /// Returns null if `key` is not revoked. The result is valid until the caller suspends.
   virtual const Revocation* find_revocation(const std::string& key) const = 0;
   virtual std::vector<Revocation> list_member_revocations() const = 0;
+  /// Returns the first `count` revocations of any kind whose keys follow `after`, in the order of their keys.
+  virtual std::vector<Revocation> list_revocations(const std::string& after, std::size_t count) const = 0;
   virtual std::size_t count_revocations() const = 0;
 
   /// False while this host has started or resumed and may lack revocations.

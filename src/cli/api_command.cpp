@@ -1,12 +1,31 @@
 #include "cli/api_command.hpp"
 
 #include "core/future.hpp"
-#include "core/scope_exit.hpp"
 #include "media/release/film_metadata.hpp"
 #include "net/http/http_client.hpp"
 #include "net/url.hpp"
 
 namespace playhead {
+namespace {
+
+struct Connection {
+  EventLoop loop{0};
+  HttpClient http{loop};
+
+  ~Connection() { loop.shut_down(); }
+};
+
+Json parse_body(const std::string& server_url, const HttpResponse& response) {
+  Json body = Json::parse(response.body.empty() ? "{}" : response.body.view(), nullptr, false);
+  if (!body.is_object()) {
+    // A reverse proxy may have a lower limit than the host.
+    throw Error(response.status == 413 ? ErrorCode::payload_too_large : ErrorCode::host_unreachable,
+                fmt::format("{} answered with status {} and a body that is not JSON", server_url, response.status));
+  }
+  return body;
+}
+
+}  // namespace
 
 CLI::App& ApiCommand::add_to(CLI::App& parent, const std::string& name, const std::string& description,
                              void (*run)(const ApiCommand&)) {
@@ -20,28 +39,24 @@ CLI::App& ApiCommand::add_to(CLI::App& parent, const std::string& name, const st
 }
 
 Json ApiCommand::call_api(HttpRequest request, Duration timeout) const {
+  return parse_body(server_url_, send_request(std::move(request), timeout));
+}
+
+HttpResponse ApiCommand::send_request(HttpRequest request, Duration timeout) const {
   const char* token = std::getenv("PLAYHEAD_TOKEN");
   if (!token) {
     throw Error(ErrorCode::unauthorized, "PLAYHEAD_TOKEN is not set; `playhead token --role admin` prints a token");
   }
-  const auto server_url = command_.get_option("--server")->as<std::string>();
-  request.target.insert(0, server_url, 0, server_url.find_last_not_of('/') + 1);
+  request.target.insert(0, server_url_, 0, server_url_.find_last_not_of('/') + 1);
   request.headers["Authorization"] = fmt::format("Bearer {}", token);
   request.headers.emplace("Content-Type", "application/json");
 
-  EventLoop loop(0);
-  HttpClient http(loop);
-  const ScopeExit on_exit([&loop] { loop.shut_down(); });
-  const HttpResponse response = run_until_complete(loop, http.send(std::move(request), timeout));
-  Json body = Json::parse(response.body.empty() ? "{}" : response.body.view(), nullptr, false);
-  if (!body.is_object()) {
-    throw Error(ErrorCode::host_unreachable,
-                fmt::format("{} answered with status {} and a body that is not JSON", server_url, response.status));
-  }
+  thread_local Connection connection;
+  HttpResponse response = run_until_complete(connection.loop, connection.http.send(std::move(request), timeout));
   if (response.status / 100 != 2) {
-    throw Error::from_json(body);
+    throw Error::from_json(parse_body(server_url_, response));
   }
-  return body;
+  return response;
 }
 
 Json ApiCommand::fetch_films(const std::string& query) const {
@@ -73,6 +88,8 @@ Json ApiCommand::fetch_list(const std::string& name) const {
     }
   }
 }
+
+std::string get_film_path(const std::string& film) { return "/v1/films/" + encode_url_component(film); }
 
 CLI::App& add_json_flag(CLI::App& command) {
   command.add_flag("--json")->description("Print the result as JSON");

@@ -24,6 +24,8 @@ class ApiCommand {
 
   /// `request.target` is a path. Returns the JSON body, or throws the Error that the host answered with.
   Json call_api(HttpRequest request, Duration timeout = default_timeout) const;
+  /// The same for a body that need not be JSON. Each thread reuses its connection.
+  HttpResponse send_request(HttpRequest request, Duration timeout) const;
   /// Returns the items of all pages of /v1/`name` that match `query`.
   Json fetch_list(const std::string& name) const;
   /// Returns the matches in order of title. It pages by id, so concurrent changes skip and repeat no film.
@@ -33,8 +35,11 @@ class ApiCommand {
   explicit ApiCommand(const CLI::App& command) : command_(command) {}
 
   const CLI::App& command_;
+  std::string server_url_ = command_.get_option("--server")->as<std::string>();
 };
 
 CLI::App& add_json_flag(CLI::App& command);
+
+std::string get_film_path(const std::string& film);
 
 }  // namespace playhead

@@ -4,11 +4,11 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
+#include "cli/add_command.hpp"
 #include "cli/api_command.hpp"
 #include "cli/commands.hpp"
 #include "cli/terminal.hpp"
 #include "cli/trash_commands.hpp"
-#include "core/file.hpp"
 #include "core/info_hash.hpp"
 #include "library/library.hpp"
 #include "net/url.hpp"
@@ -23,76 +23,6 @@ constexpr Duration keep_timeout = 5s;
 constexpr Duration keep_indexing_timeout = 20s;
 /// A host adds up to 1,000 pending episodes before it removes only their main film.
 constexpr Duration main_film_removal_timeout = 4min;
-
-std::string get_film_path(const std::string& film) { return "/v1/films/" + encode_url_component(film); }
-
-/// Prints why peers are missing, and throws the cause if indexing fails.
-void wait_until_indexed(const ApiCommand& command, const std::string& film) {
-  for (std::string printed_detail;; std::this_thread::sleep_for(indexing_poll_interval)) {
-    const Json description = command.call_api({.target = get_film_path(film)});
-    if (description.at("state") == "failed") {
-      throw Error::from_json(description.at("failure"));
-    }
-    if (description.at("state") == "ready") {
-      return;
-    }
-    const std::string detail = description.value("/indexing/detail"_json_pointer, "");
-    if (description.value("/indexing/reason"_json_pointer, "") != "connecting" && !detail.empty() &&
-        std::exchange(printed_detail, detail) != detail) {
-      fmt::print(stderr, "waiting for peers: {}\n", remove_control_characters(detail));
-    }
-  }
-}
-
-void print_videos(const Json& videos, std::FILE* output) {
-  Table table{{"INDEX", "BYTES", "FILM", "PATH"}};
-  for (const Json& video : videos) {
-    table.push_back({video.at("file_index").dump(), video.at("size").dump(),
-                     video.at("film_id").get<std::optional<std::string>>().value_or("-"), video.at("path")});
-  }
-  print_table(table, output);
-}
-
-void add_film(const ApiCommand& command) {
-  const std::string torrent = command.get_argument("TORRENT");
-  HttpRequest request{"POST", "/v1/films"};
-  if (command.has_argument("--file-index")) {
-    request.target += fmt::format("?file_index={}", command.get_argument<int>("--file-index"));
-  }
-  if (torrent.starts_with("magnet:")) {
-    request.body = dump_json({{"magnet", torrent}});
-  } else if (const std::string problem = CLI::ExistingFile(torrent); !problem.empty()) {
-    throw CLI::ValidationError("TORRENT", problem);
-  } else {
-    request.headers["Content-Type"] = "application/x-bittorrent";
-    request.body = read_file(torrent);
-  }
-  const Json reply = command.call_api(request);
-  const std::string film = reply.at("film_id");
-  write_all(STDOUT_FILENO, (command.has_argument("--json") ? dump_json(reply) : film) + "\n");
-  if (!command.has_argument("--json") && reply.value("added_film_ids", Json()) == Json::array()) {
-    fmt::print(stderr, "the catalogue already has this film; it gains any new trackers\n");
-  }
-  if (!command.has_argument("--json") && reply.at("videos").size() > 1) {
-    print_videos(reply.at("videos"), stderr);
-  }
-  if (command.has_argument("--wait")) {
-    wait_until_indexed(command, film);
-    // The episodes of a magnet link are known only now.
-    const Json videos = command.call_api({.target = get_film_path(film) + "/videos"}).at("videos");
-    for (const Json& video : command.has_argument("--file-index") ? Json::array() : videos) {
-      if (!video.at("film_id").is_null()) {
-        wait_until_indexed(command, video.at("film_id"));
-      }
-    }
-  }
-}
-
-void list_videos(const ApiCommand& command) {
-  const Json videos =
-      command.call_api({.target = get_film_path(command.get_argument("FILM")) + "/videos"}).at("videos");
-  command.has_argument("--json") ? fmt::print("{}\n", dump_json(videos)) : print_videos(videos, stdout);
-}
 
 void rename_film(const ApiCommand& command) {
   const std::string body = dump_json({{"title", command.get_argument("TITLE")}});
@@ -416,21 +346,9 @@ void add_purge_flags(CLI::App& command) {
 }  // namespace
 
 void add_film_commands(CLI::App& app) {
-  CLI::App& add = add_json_flag(
-      ApiCommand::add_to(app, "add", "Add a film or all episodes of a season, and print the main id", add_film));
-  add.add_option("TORRENT")->description("A .torrent file or a magnet link")->required();
-  add.add_option("--file-index")
-      ->description("The file of a multi-file torrent, counted from 0; by default the main video, or every episode")
-      ->check(CLI::NonNegativeNumber);
-  add.add_flag("--wait")->description("Return once the films are ready, or fail with the cause");
-
   CLI::App& list = add_json_flag(ApiCommand::add_to(app, "list", "List the films", list_films));
   list.add_option("--search")->description("Only films whose title contains this text")->type_name("TEXT");
   list.add_flag("--removed")->description("List the removed films that can be undeleted");
-
-  CLI::App& videos =
-      add_json_flag(ApiCommand::add_to(app, "videos", "List the videos in a film's torrent", list_videos));
-  videos.add_option("FILM")->description("The film id")->required();
 
   CLI::App& rename = ApiCommand::add_to(app, "rename", "Change a film's title", rename_film);
   rename.add_option("FILM")->description("The film id")->required();

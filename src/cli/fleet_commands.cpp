@@ -4,7 +4,9 @@
 #include <unistd.h>
 
 #include "cli/api_command.hpp"
+#include "cli/backup/backup_commands.hpp"
 #include "cli/commands.hpp"
+#include "cli/transfer/fleet_client.hpp"
 #include "core/file.hpp"
 #include "net/url.hpp"
 
@@ -96,6 +98,19 @@ void add_fleet_commands(CLI::App& app) {
       ->description("The output of `playhead catalogue export`")
       ->check(CLI::ExistingFile)
       ->required();
+
+  CLI::App& backup = ApiCommand::add_to(
+      app, "backup", "Copy the films, the catalogue and the members' state to a directory", back_up_fleet);
+  backup.add_option("DIRECTORY")->description("A new or empty directory, or an earlier backup")->required();
+  backup.add_flag("--verify")->description("Also read the unchanged files, and copy a damaged one again");
+  FleetClient::add_options(backup);
+
+  CLI::App& restore = ApiCommand::add_to(app, "restore", "Add to the fleet what it lacks of a backup", restore_fleet);
+  restore.add_option("DIRECTORY")
+      ->description("The output of `playhead backup`")
+      ->check(CLI::ExistingDirectory)
+      ->required();
+  FleetClient::add_options(restore);
 }
 
 }  // namespace playhead

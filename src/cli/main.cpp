@@ -5,29 +5,15 @@
 namespace playhead {
 namespace {
 
-ExitCode get_exit_code(ErrorCode code) {
-  switch (get_http_status(code)) {
-    case 400:
-    case 413:
-    case 422:
-      return exit_bad_input;
-    case 401:
-    case 403:
-      return exit_not_permitted;
-    case 404:
-      return exit_not_found;
-    default:
-      return is_retryable(code) && code != ErrorCode::internal ? exit_retry_later : exit_failure;
-  }
-}
-
 int run_command(int argc, char** argv) {
   CLI::App app("An HLS proxy that plays films from BitTorrent swarms", "playhead");
   app.set_version_flag("--version", PLAYHEAD_VERSION);
   app.footer("Exit codes: 0 success, 1 failure, 2 bad input, 3 try again later, 4 not permitted, 5 not found");
   app.require_subcommand(1);
   add_host_commands(app);
+  add_import_commands(app);
   add_film_commands(app);
+  add_edit_command(app);
   add_link_command(app);
   add_access_commands(app);
   add_status_command(app);

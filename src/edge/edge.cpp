@@ -9,10 +9,13 @@
 #include "edge/admin/health_api.hpp"
 #include "edge/admin/import_pacer.hpp"
 #include "edge/admin/library_api.hpp"
+#include "edge/admin/poster_api.hpp"
 #include "edge/admin/preparation_api.hpp"
 #include "edge/admin/retirement_api.hpp"
+#include "edge/admin/revocation_backup_api.hpp"
 #include "edge/admin/status_api.hpp"
 #include "edge/admin/trash_api.hpp"
+#include "edge/admin/upload_api.hpp"
 #include "edge/links/content_steering.hpp"
 #include "edge/links/file_api.hpp"
 #include "edge/links/link_retry.hpp"
@@ -106,6 +109,8 @@ struct Edge::Parts {
         {"GET", "/v1/films", viewer, with_context(&list_films)},
         {"GET", "/v1/films/{film_id}", viewer, with_context(&get_film)},
         {"GET", "/v1/films/{film_id}/poster", viewer, with_context(&get_film_poster)},
+        {"PUT", "/v1/films/{film_id}/poster", admin, with_context(&replace_poster)},
+        {"DELETE", "/v1/films/{film_id}/poster", admin, with_context(&replace_poster)},
         {"GET", "/v1/films/{film_id}/videos", admin, with_context(&list_film_videos)},
         {"PATCH", "/v1/films/{film_id}", admin, with_context(&edit_film)},
         {"POST", "/v1/films", admin,
@@ -122,6 +127,9 @@ struct Edge::Parts {
         {"PUT", "/v1/films/{film_id}/profile", admin, with_context(&set_film_profile)},
         {"GET", "/v1/catalogue", admin, with_context(&export_catalogue)},
         {"POST", "/v1/catalogue", admin, with_context(&restore_catalogue)},
+        {"GET", "/v1/revocation-state", admin, bind_front(&export_revocations, std::ref(host.revocations))},
+        {"POST", "/v1/revocation-state", admin,
+         bind_front(&restore_revocations, std::ref(host.loop), std::ref(host.revocations))},
         {"GET", "/v1/hosts", admin, bind_front(&StatusApi::list_hosts, &status_api)},
         {"DELETE", "/v1/hosts/{host}", admin, bind_front(&HealthApi::forget_host, &health_api)},
         {"POST", "/v1/hosts/{host}/retire", admin, bind_front(&RetirementApi::retire_host, &retirement_api)},
@@ -135,6 +143,7 @@ struct Edge::Parts {
         {"GET", "/{page}", anonymous, get_page},
         {"GET", "/assets/{file}", anonymous, get_page},
     };
+    std::ranges::copy(list_upload_routes(film_context, host.transfer, import_pacer), std::back_inserter(routes));
     for (Route& route : routes) {
       if (route.path.starts_with(viewing + "/")) {
         route.handler = bind_front(&RetirementApi::track_and_handle, &retirement_api, std::move(route.handler));
@@ -182,7 +191,8 @@ struct Edge::Parts {
   AccessApi access_api{host.secrets, host.revocations, viewing_api};
   FilmApiContext film_context{host.loop,      host.rpc,      host.membership,
                               host.catalogue, host.segments, host.library,
-                              host.owners,    host.options,  get_local_host_info(host.membership, rpc).profile};
+                              host.owners,    host.options,  get_local_host_info(host.membership, rpc).profile,
+                              host.posters};
   StatusApi status_api{rpc,      host.membership, host.catalogue,          host.library,
                        viewings, access,          host.describe_placement, host.describe_roles};
   HealthApi health_api{rpc, host.membership, host.catalogue, host.segments,

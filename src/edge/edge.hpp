@@ -16,7 +16,9 @@
 
 namespace playhead {
 
+class FilmTransfer;
 class MemberStore;
+class PosterStore;
 
 /// What an Edge distributes among its parts. No part sees the whole.
 struct EdgeDependencies {
@@ -41,6 +43,9 @@ struct EdgeDependencies {
   std::optional<StateFiles> state_files;
   /// See RetirementApi.
   std::function<Task<>()> begin_drain;
+  /// Both are null in tests without a library.
+  FilmTransfer* transfer = nullptr;
+  PosterStore* posters = nullptr;
   /// See ViewingApi.
   std::function<std::string(std::size_t)> generate_bytes = &generate_random_bytes;
 };

@@ -94,6 +94,12 @@ void FilmIndexer::handle_film_change(const FilmId& film) {
   } else {
     unindexed_films_.erase(film);
   }
+  if (const auto running = indexings_.find(film);
+      running != indexings_.end() && !running->second->has_source && record && record->is_new() && record->source) {
+    // An upload has chosen the film's files, and the running attempt may wait for others.
+    queue_.remove_film(film);
+    reconcile_film(film);
+  }
   update_queue(film);
 }
 
@@ -136,6 +142,8 @@ FilmIndexer::Indexing& FilmIndexer::start_indexing(const FilmId& film) {
   std::shared_ptr<Indexing>& indexing = indexings_[film];
   if (!indexing) {
     indexing = std::make_shared<Indexing>(film, Future<RenditionBytes>(loop_));
+    const auto record = catalogue_.find_film(film);
+    indexing->has_source = record && record->source;
     loop_.supervise(
         "owner.index_film", [this, indexing] { return run_indexing(indexing); }, indexing->cancellation.get_token());
   }
@@ -190,6 +198,7 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
     // The catalogue keeps every record in memory.
     outcome.info.timeline.cuts.reset();
     outcome.title = indexer.get_title();
+    outcome.metadata = indexer.get_metadata();
     log_info("film_indexed", {{"film", film}, {"duration_s", loop_.now() - start_time}});
   } catch (const Error& error) {
     if (error.get_origin() == FailureOrigin::host || error.get_code() == ErrorCode::profile_mismatch) {
@@ -227,6 +236,11 @@ Task<> FilmIndexer::record_outcome(FilmId film, FilmRecord outcome, std::optiona
     record.failure = outcome.failure;
     if (record.state == FilmState::ready) {
       record.title = record.has_custom_title ? record.title : outcome.title;
+      // A title tag may lack the year or the episode that the file's name has.
+      if (!record.metadata && !record.has_custom_title && outcome.metadata.value_or(FilmMetadata()) != FilmMetadata() &&
+          outcome.metadata != parse_title_metadata(record.title)) {
+        record.metadata = outcome.metadata;
+      }
       record.source = outcome.source;
       record.is_file_undecided = record.is_source_undecided = false;
       record.previous_profile = {};

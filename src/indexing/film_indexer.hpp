@@ -36,6 +36,8 @@ class FilmIndexer {
     Subscription rebuild_expiry;
     /// The film's owner has asked for it after its own workers crashed.
     bool is_second_attempt = false;
+    /// The film's files had been chosen when the work began.
+    bool has_source = false;
   };
 
   Task<NoMessage> handle_second_attempt(FilmId film, RpcContext context);

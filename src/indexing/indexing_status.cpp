@@ -70,6 +70,13 @@ Task<IndexingStatuses> fetch_indexing_statuses(Rpc& rpc, const Membership& membe
       continue;
     }
   }
+  for (const auto& film : films) {
+    if (const auto status = statuses.find(film->id);
+        status != statuses.end() && !film->upload_digest.empty() &&
+        (status->second.reason == "connecting" || status->second.reason == "no_peers")) {
+      status->second = {"uploading", 0, "waiting for the rest of its upload"};
+    }
+  }
   co_return statuses;
 }
 

@@ -2,10 +2,10 @@
 
 #include <variant>
 
-#include "core/hash.hpp"
 #include "core/linked_stop_source.hpp"
 #include "core/log.hpp"
 #include "core/scope_exit.hpp"
+#include "indexing/source_choice.hpp"
 #include "indexing/source_timeout.hpp"
 #include "media/release/film_files.hpp"
 #include "media/release/release_name.hpp"
@@ -85,24 +85,20 @@ Task<std::variant<Result, int>> run_unless_stalled(EventLoop& loop, std::functio
   co_return co_await stalled_file.get();
 }
 
-/// Equal files have equal tags, so a film that is added again with its earlier files keeps its links.
-std::string compute_source_tag(int file_index, const std::vector<int>& appended_file_indexes,
-                               const std::set<int>& omitted_file_indexes) {
-  Json files = {file_index, appended_file_indexes};
-  if (!omitted_file_indexes.empty()) {
-    files.push_back(omitted_file_indexes);
+/// Returns what the names say about `file`, also if its title does not show that it is an episode.
+FilmMetadata describe_names(const TorrentContents& contents, const ReleaseFile& file, bool is_main_film) {
+  FilmMetadata metadata = parse_title_metadata(make_film_title(contents, file, is_main_film));
+  const std::optional<EpisodeNumber> number = find_episode_number(file.path.stem().string());
+  if (!metadata.is_episode() && number && contents.files.size() > 1 &&
+      std::ranges::count(list_episodes(contents.files), file.index, &ReleaseFile::index) > 0) {
+    const std::string pack = clean_release_name(contents.name);
+    const FilmMetadata named = parse_title_metadata(pack + " - 01");
+    metadata = {.year = metadata.year,
+                .series = named.series.empty() ? pack : named.series,
+                .season = number->season > 0 ? number->season : named.season,
+                .episode = number->episode};
   }
-  return encode_hex(compute_sha256(dump_json(files)).substr(0, 6));
-}
-
-/// Returns whether another request or swarm could give the film's id other files.
-bool has_several_sources(const TorrentContents& contents, const ReleaseFile& file, bool is_main_film) {
-  const auto may_be_other_video = [&file](const ReleaseFile& other) {
-    const FileKind kind = guess_file_kind(other);
-    return other.index != file.index && (kind == FileKind::video || kind == FileKind::unknown);
-  };
-  return !list_appended_file_indexes(contents.files, file).empty() ||
-         (is_main_film && std::ranges::any_of(contents.files, may_be_other_video));
+  return metadata;
 }
 
 /// Runs `addition`. Only a retryable error of it interrupts the indexing of `main_film`.
@@ -150,6 +146,7 @@ Task<IndexedFilm> TorrentIndexer::build_index(std::stop_token stop) {
         // Another release may read the same names differently.
         const bool was_ready =
             !film_.is_new() && (previous_index_ || film_.source || !film_.previous_profile.value.empty());
+        metadata_ = was_ready ? std::nullopt : std::optional(describe_names(contents, file, is_main_film));
         return was_ready ? film_.title
                          : apply_title_tag(make_film_title(contents, file, is_main_film), indexed.info.title);
       });

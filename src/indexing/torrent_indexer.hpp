@@ -40,6 +40,8 @@ class TorrentIndexer {
   }
   /// Returns the title that the torrent and the file give to the film; empty unless build_index() has succeeded.
   const std::string& get_title() const { return title_; }
+  /// Returns what the torrent's names say about a film that has not been ready before.
+  const std::optional<FilmMetadata>& get_metadata() const { return metadata_; }
   /// Returns the files that build_index() has chosen. Their tag is empty if the film's id can have no other source, or
   /// if an earlier release has indexed the film without one.
   SourceChoice get_source_choice() const;
@@ -83,6 +85,7 @@ class TorrentIndexer {
   /// The subtitle files that gave the film no track before, and that the library may lack or no peer sends.
   std::set<int> unkept_file_indexes_;
   std::string title_;
+  std::optional<FilmMetadata> metadata_;
   std::shared_ptr<FilmSource> source_;
 };
 

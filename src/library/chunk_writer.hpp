@@ -16,6 +16,8 @@ class ChunkWriter {
   Task<Subscription> acquire_download_permit() { return download_permits_.acquire(); }
   /// Waits for the limit on the rate of downloads, and returns once each target has the chunk or has failed.
   Task<> write_chunk(std::shared_ptr<LibraryFilm> film, SourceFile file, SegmentIndex chunk, Bytes bytes);
+  /// The same without a limit.
+  Task<> send_to_targets(LibraryFilm& film, SourceFile file, SegmentIndex chunk, ChecksummedBytes content);
 
  private:
   struct MissingChunk {
@@ -31,7 +33,6 @@ class ChunkWriter {
   Duration schedule_transfer(std::int64_t chunk_count);
   /// Reads a chunk from the first of `holders` that supplies it, within that host's rate of repair.
   Task<OptionalSegment> read_for_repair(SegmentKey key, std::vector<ChunkReader::Holder> holders);
-  Task<> send_to_targets(LibraryFilm& film, SourceFile file, SegmentIndex chunk, ChecksummedBytes content);
 
   const LibraryContext& context_;
   LibraryKeeper& keeper_;

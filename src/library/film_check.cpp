@@ -29,7 +29,9 @@ Task<> mark_failed(Catalogue& catalogue, std::shared_ptr<const FilmSummary> reco
 }
 
 Task<> load_files(const LibraryContext& context, LibraryFilm& film, std::shared_ptr<const FilmSummary> record) {
-  const bool is_indexed = record->state == FilmState::ready || record->was_kept;
+  // An upload chooses the film's files before indexing, which then reads them from the library.
+  const bool is_indexed = record->state == FilmState::ready || record->was_kept ||
+                          (record->state == FilmState::indexing && record->is_new() && record->source);
   if (!film.source && (is_indexed || film.open_count > 0)) {
     TorrentDescription torrent;
     try {
@@ -149,6 +151,10 @@ Task<bool> survey_and_place(const LibraryContext& context, const MediaIndexLoade
   if (!film.source) {
     set_status(film, derive_status(context, film, *record, host_count));
     co_return record->state != FilmState::ready;
+  }
+  if (!record->upload_digest.empty()) {
+    // It has no download, so only its upload keeps its reservations.
+    film.stall_time = std::min(film.stall_time, context.loop.now());
   }
   const bool is_kept = should_keep(context, *record);
   const std::vector<SourceFile> files = mark_unused_subtitles(film, *record);

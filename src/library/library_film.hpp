@@ -48,6 +48,8 @@ struct LibraryFilm {
   std::string download_problem;
   /// Since when there has been a `download_problem`.
   TimePoint stall_time = no_deadline;
+  /// When an operator last sent bytes of the film, or asked which are missing.
+  TimePoint upload_time = TimePoint::min();
   DownloadState download_state = DownloadState::idle;
   /// Set while this host owns the film, from its first check on.
   std::optional<SourceStatus> status;
@@ -67,7 +69,7 @@ struct LibraryFilm {
     return download_files;
   }
   /// Such a film leaves the space of its missing bytes to other films, unless it has been whole.
-  bool has_stalled_for_long(TimePoint now) const { return stall_time < now - 1h; }
+  bool has_stalled_for_long(TimePoint now) const { return std::max(stall_time, upload_time) < now - 1h; }
   /// Returns the chunks of `file` that are worth reading from a host which `is_reachable`.
   SegmentSet list_readable(const SourceFile& file, const HostFilter& is_reachable) const {
     SegmentSet chunks = list_readable_chunks(copies, file, is_reachable);

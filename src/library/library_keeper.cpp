@@ -166,6 +166,13 @@ void LibraryKeeper::record_failed_target(LibraryFilm& film, const HostId& host) 
   schedule_retry(film);
 }
 
+void LibraryKeeper::record_upload(LibraryFilm& film) {
+  if (film.has_stalled_for_long(loop_.now())) {
+    request_check(film, true);
+  }
+  film.upload_time = loop_.now();
+}
+
 void LibraryKeeper::set_download_state(LibraryFilm& film, DownloadState state) const {
   if (std::exchange(film.download_state, state) != state) {
     update_status(film);

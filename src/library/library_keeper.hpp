@@ -49,6 +49,8 @@ class LibraryKeeper final : public Library {
   bool awaits_pieces(const FilmId& film) const;
   /// Returns the view of any film. It is kept current while the result is held.
   std::shared_ptr<LibraryFilm> open_film(const FilmId& film);
+  /// Waits briefly for the checks that are due, and returns the statuses of those of `films` that this host owns.
+  Task<std::map<FilmId, SourceStatus>> get_statuses(std::vector<FilmId> films);
   /// Calls `on_check` after each check of a film.
   Subscription subscribe(std::function<void(const std::shared_ptr<LibraryFilm>&)> on_check) {
     return check_callbacks_.subscribe(std::move(on_check));
@@ -61,6 +63,8 @@ class LibraryKeeper final : public Library {
   void record_unreadable_chunk(LibraryFilm& film, const SegmentKey& key);
   /// Sends no more chunks to `host`, until the next check.
   void record_failed_target(LibraryFilm& film, const HostId& host);
+  /// Keeps the space of a film whose download has stalled, or reserves it again.
+  void record_upload(LibraryFilm& film);
   void set_download_problem(LibraryFilm& film, std::string problem);
   /// Records in the catalogue that the swarm has not supplied the film's `late_files`, if it has any.
   void abandon_late_files(LibraryFilm& film);
@@ -71,7 +75,6 @@ class LibraryKeeper final : public Library {
   void forget_film(const FilmId& film);
   void handle_film_change(const FilmId& film);
   void handle_membership_change();
-  Task<std::map<FilmId, SourceStatus>> get_statuses(std::vector<FilmId> films);
   Task<FilmLocation> locate_film(FilmId film);
 
   void request_check(LibraryFilm& film, bool is_urgent);

@@ -16,6 +16,10 @@ constexpr std::array all_states{SourceState::fetching, SourceState::kept, Source
 
 /// Returns why bytes that no host has do not arrive; empty if they do.
 std::string describe_download(const LibraryContext& context, const LibraryFilm& film) {
+  if (const auto record = context.catalogue.find_film(film.id); record && !record->upload_digest.empty()) {
+    return record->was_kept ? "it has no swarm, so add its files again or restore a backup"
+                            : "its upload is unfinished";
+  }
   if (!context.options.prefetch_whole_film) {
     return "owner.prefetch_whole_film is off, so only what viewers need is fetched";
   }

@@ -31,8 +31,10 @@ bool DownloadQueue::needs_download(const LibraryFilm& film) const {
   const auto is_missing = [&](const SourceFile& file) {
     return !film.is_readable(file, context_.make_reachability_filter());
   };
-  return context_.options.fetch_without_viewers && context_.options.prefetch_whole_film && !film.targets.empty() &&
-         std::ranges::any_of(film.list_download_files(), is_missing);
+  const auto record = context_.catalogue.find_film(film.id);
+  const bool has_swarm = !record || record->upload_digest.empty();
+  return has_swarm && context_.options.fetch_without_viewers && context_.options.prefetch_whole_film &&
+         !film.targets.empty() && std::ranges::any_of(film.list_download_files(), is_missing);
 }
 
 void DownloadQueue::handle_check(const std::shared_ptr<LibraryFilm>& film) {

@@ -30,6 +30,7 @@ FleetSourceManager::FleetSourceManager(const Dependencies& dependencies)
       keeper_(library_context_, dependencies.source_store, dependencies.load_media_index, dependencies.trash_retention),
       reader_(library_context_, dependencies.source_store),
       writer_(library_context_, keeper_, reader_, dependencies.repair_bytes_per_second),
+      posters_(library_context_, dependencies.state_files),
       context_{library_context_, dependencies.swarm,           dependencies.quota, keeper_, reader_,
                writer_,          dependencies.load_media_index},
       downloads_(library_context_, keeper_,
@@ -45,6 +46,7 @@ void FleetSourceManager::start() {
   holder_.start();
   metadata_holder_.start();
   keeper_.start();
+  posters_.start();
   // A crash may have interrupted the removal.
   for (const FilmId& film : context_.catalogue.list_removed_films()) {
     context_.swarm.remove_film(film);

@@ -3,7 +3,9 @@
 #include <list>
 
 #include "library/copy_holder.hpp"
+#include "library/film_transfer.hpp"
 #include "library/metadata_holder.hpp"
+#include "library/poster_store.hpp"
 #include "library/stored_file_reader.hpp"
 #include "source/download_queue.hpp"
 #include "source/film_prefetcher.hpp"
@@ -38,6 +40,8 @@ class FleetSourceManager final : public FilmSourceManager {
   /// Call it once the catalogue and the membership are current.
   void start();
   LibraryKeeper& get_library() { return keeper_; }
+  FilmTransfer& get_transfer() { return transfer_; }
+  PosterStore& get_posters() { return posters_; }
 
   std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& torrent) override;
   std::shared_ptr<FilmSource> open_file(const FilmId& film, const TorrentDescription& torrent, int file_index) override;
@@ -95,6 +99,8 @@ class FleetSourceManager final : public FilmSourceManager {
   LibraryKeeper keeper_;
   ChunkReader reader_;
   ChunkWriter writer_;
+  FilmTransfer transfer_{library_context_, keeper_, reader_, writer_};
+  PosterStore posters_;
   SourceContext context_;
   StoredFileReader stored_files_{library_context_, reader_};
   DownloadQueue downloads_;

@@ -10,7 +10,7 @@ import libtorrent
 import pytest
 import yaml
 
-from harness import get_error_code, get_json, make_synthetic_film, send_request
+from harness import get_error_code, get_json, make_synthetic_film, send_request, wait_until
 from harness.seeders import write_torrent
 
 SPECIFICATION = yaml.safe_load((Path(__file__).parents[2] / "docs/openapi.yaml").read_text())
@@ -87,7 +87,7 @@ def send_with_token(host, method, path, token, **options):
 
 
 @pytest.mark.parametrize("method, path", OPERATIONS)
-def test_operation_conforms_to_the_specification(host, swarm, film_id, viewing, method, path):
+def test_operation_conforms_to_the_specification(host, synthetic_film, swarm, film_id, viewing, method, path):
     viewing_id = viewing.viewing_id
     if "/original" in path:
         viewing_id = host.call_api("POST", "/v1/viewings", json={"film_id": film_id, "original": True})["viewing_id"]
@@ -102,9 +102,16 @@ def test_operation_conforms_to_the_specification(host, swarm, film_id, viewing, 
             "/v1/viewings": {"json": {"film_id": film_id, "rendition": "360p"}},
             "/v1/catalogue": {"json": host.call_api("GET", "/v1/catalogue")["entries"][0]},
         }.get(path, {})
+    if path.endswith(("/{chunk}", "/{file_index}")):
+        wait_until(lambda: host.call_api("POST", f"/v1/films/{film_id}/upload")["is_kept"], "the film to be kept")
+        options |= {"data": synthetic_film.path.read_bytes()[: 8 << 20]} if method == "put" else {}
+    if (method, path) == ("put", "/v1/films/{film_id}/poster"):
+        other_id = host.call_api("POST", "/v1/films", json={"magnet": "magnet:?xt=urn:btih:" + "cd" * 20})["film_id"]
+        target, options = path.format(film_id=other_id), {"data": b"\xff\xd8\xff"}
     response = host.send_request(method, target, get_required_role(method, path), **options)
     # The simulated encoder makes no poster, the fleet lacks the example's host, and the film has no styled subtitles.
-    assert response.status_code == (404 if path.endswith(("/poster", "/fonts", "/retire")) else 200), response.text
+    is_missing = path.endswith(("/fonts", "/retire")) or (path.endswith("/poster") and method == "get")
+    assert response.status_code == (404 if is_missing else 200), response.text
     validate_response(method, path, response)
 
 

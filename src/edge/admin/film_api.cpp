@@ -135,6 +135,10 @@ Task<HttpResponse> get_film_activity(FilmApiContext& context, const ApiRequest& 
 Task<HttpResponse> keep_or_release_film(FilmApiContext& context, const ApiRequest& request) {
   const bool should_keep = request.http.method == "PUT";
   const auto film = co_await fetch_requested_film(context, request);
+  if (!should_keep && !film->upload_digest.empty()) {
+    throw Error(ErrorCode::conflict,
+                fmt::format("film {} was uploaded and has no swarm to play from, so it can only be removed", film->id));
+  }
   const bool should_purge = !should_keep && request.get_query("purge") == "true";
   if (should_purge) {
     // During a rolling upgrade the catalogue accepts a release and refuses a purge, so it must refuse first.

@@ -13,6 +13,9 @@
 
 namespace playhead {
 
+class FilmTransfer;
+class PosterStore;
+
 struct FilmApiContext {
   EventLoop& loop;
   Rpc& rpc;
@@ -24,6 +27,7 @@ struct FilmApiContext {
   const EdgeOptions& options;
   /// The encoder profile of this host.
   ProfileId local_profile;
+  PosterStore* posters = nullptr;
   /// The results of fold_searched_text(). Folding 10,000 titles would block the loop for 25 ms at each search.
   std::unordered_map<std::string, std::string> folded_titles;
 };

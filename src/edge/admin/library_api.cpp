@@ -7,6 +7,7 @@
 #include "core/future.hpp"
 #include "core/log.hpp"
 #include "core/unicode.hpp"
+#include "edge/admin/poster_api.hpp"
 #include "indexing/film_importer.hpp"
 #include "indexing/indexing_status.hpp"
 #include "indexing/move_indexer.hpp"
@@ -44,7 +45,8 @@ Json describe_film_record(const FilmRecord& film) {
                         {"release", describe_release(film.info)}});
     const char* unchanged_state = film.is_scanned() ? "confirmed" : "sampled";
     description["index_state"] = film.index_corrections.empty() ? unchanged_state : "corrected";
-    description["poster_url"] = fmt::format("/v1/films/{}/poster", film.id);
+    description["poster_url"] =
+        fmt::format("/v1/films/{}/poster{}{}", film.id, film.poster_digest.empty() ? "" : "?v=", film.poster_digest);
     const std::map<RenditionId, std::string> labels = make_track_labels(film.info);
     for (const Rendition& rendition : film.info.renditions) {
       Json entry = rendition;
@@ -158,7 +160,9 @@ Task<Json> describe_films(FilmApiContext& context, Role role, std::vector<std::s
     Json& description = descriptions[index++];
     if (role == Role::admin) {
       description.update({{"source", sources.contains(film->id) ? Json(sources.at(film->id)) : Json()},
-                          {"prepared_renditions", film->prepared_renditions}});
+                                  {"prepared_renditions", film->prepared_renditions},
+                                  {"is_released", film->keep == false},
+                                  {"is_upload", !film->upload_digest.empty()}});
     }
     if (statuses.contains(film->id)) {
       description["indexing"] = statuses.at(film->id);
@@ -241,6 +245,9 @@ Task<HttpResponse> list_film_videos(FilmApiContext& context, const ApiRequest& r
 
 Task<HttpResponse> get_film_poster(FilmApiContext& context, const ApiRequest& request) {
   const auto film = co_await fetch_requested_film(context, request);
+  if (std::optional<HttpResponse> replaced = co_await fetch_replaced_poster(context, film)) {
+    co_return *std::move(replaced);
+  }
   SegmentKey key = make_poster_key(film->id, film->get_track_profile());
   std::optional<Error> failure;
   std::optional<Bytes> poster = co_await fetch_poster(context.segments, key, failure);
@@ -257,7 +264,8 @@ Task<HttpResponse> get_film_poster(FilmApiContext& context, const ApiRequest& re
     }
   }
   if (poster) {
-    co_return HttpResponse{200, {{"Content-Type", "image/jpeg"}, {"Cache-Control", "private, max-age=86400"}}, *poster};
+    const char* caching = film->poster_digest.empty() ? "private, max-age=86400" : "no-store";
+    co_return HttpResponse{200, {{"Content-Type", "image/jpeg"}, {"Cache-Control", caching}}, *poster};
   }
   if (failure && film->state == FilmState::ready) {
     throw Error(*failure);

@@ -460,6 +460,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
         co_await http::async_write(socket_, ResponseMessage(http::status::continue_, 11), asio::use_awaitable);
       }
       parser.body_limit(limit);
+      // Beast reads only as much at a time as the buffer has capacity for.
+      buffer_.reserve(std::min<std::uint64_t>(parser.content_length().value_or(0), buffer_.max_size()));
       co_await http::async_read(socket_, buffer_, parser, token);
     }
     if (error == http::error::body_limit || parser.content_length().value_or(0) > limit) {

@@ -96,6 +96,10 @@ class Process:
         self._child.send_signal(signal_number)
         return self._child.wait(DEFAULT_TIMEOUT_S)
 
+    def wait_for_exit(self, timeout_s: float = 300) -> int:
+        assert self._child, f"{self.log_path.stem} was never started"
+        return self._child.wait(timeout_s)
+
     def kill(self) -> None:
         if self.is_running():
             self.stop(signal.SIGKILL)

@@ -1,0 +1,185 @@
+#include "cli/backup/backup_directory.hpp"
+
+#include <fstream>
+#include <ranges>
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "cli/transfer/local_file.hpp"
+#include "core/error.hpp"
+#include "core/hash.hpp"
+#include "core/unicode.hpp"
+#include "store/disk.hpp"
+#include "store/file_names.hpp"
+
+namespace playhead {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr auto version_name = "playhead-backup";
+constexpr std::string_view version_content = "1\n";
+constexpr auto temporary_directory_name = "partial";
+constexpr auto manifest_directory_name = "manifests";
+/// With an id or an extension, a name stays within 255 bytes.
+constexpr std::size_t maximum_stem_size = 160;
+constexpr std::size_t maximum_extension_size = 10;
+constexpr std::ptrdiff_t maximum_depth = 3;
+
+std::string make_safe_text(std::string_view text, std::size_t maximum_size) {
+  std::string safe_text = make_label(text, maximum_size);
+  std::ranges::replace_if(
+      safe_text,
+      [](char character) { return std::string_view(R"(/\:*?"<>|)").find(character) != std::string_view::npos; }, '_');
+  return safe_text;
+}
+
+/// The result is neither empty nor "." or "..".
+std::string make_safe_name(const fs::path& name) {
+  std::string safe_name = make_safe_text(name.stem().string(), maximum_stem_size) +
+                          make_safe_text(name.extension().string(), maximum_extension_size);
+  return safe_name.empty() || safe_name.ends_with('.') || safe_name.ends_with(' ') ? safe_name + '_' : safe_name;
+}
+
+fs::path get_manifest_path(const std::string& film) {
+  return fs::path(manifest_directory_name) / check_file_name(film + ".json");
+}
+
+}  // namespace
+
+std::string BackupManifest::choose_path(const std::string& key, const fs::path& name) const {
+  const auto is_taken = [this](const fs::path& path) {
+    return std::ranges::any_of(std::views::values(files), [&path](const BackupFile& file) {
+      const fs::path other = file.path;
+      const auto [own_end, other_end] =
+          std::ranges::mismatch(path, other, [](const fs::path& left, const fs::path& right) {
+            return fold_text(left.native()) == fold_text(right.native());
+          });
+      return own_end == path.end() || other_end == other.end();
+    });
+  };
+  fs::path path = directory;
+  for (const fs::path& component : std::ranges::distance(name) <= maximum_depth ? name : name.filename()) {
+    path /= make_safe_name(component);
+  }
+  for (int attempt = 1; is_taken(path); ++attempt) {
+    path = fs::path(directory) / fmt::format("{}-{} {}", key, attempt, make_safe_name(name.filename()));
+  }
+  return path;
+}
+
+BackupDirectory::BackupDirectory(fs::path path, Access access) : path_(fs::absolute(std::move(path))) {
+  // A missing parent is probably a disk that is not mounted.
+  if (access == Access::write && fs::create_directory(path_)) {
+    fs::permissions(path_, fs::perms::owner_all);
+    get_system_disk().sync(path_ / "..");
+  }
+  lock_ = open_file(path_, O_RDONLY | O_DIRECTORY);
+  if (::flock(lock_.get(), (access == Access::write ? LOCK_EX : LOCK_SH) | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    throw Error(ErrorCode::conflict, fmt::format("another backup or restore is using {}", path_.string()));
+  }
+  std::vector<std::string> names = list_file_names(path_);
+  std::erase(names, "lost+found");
+  const fs::path version_path = path_ / version_name;
+  // A crash may have left the file empty.
+  if (access == Access::write &&
+      (names.empty() || (names == std::vector<std::string>{version_name} && fs::is_empty(version_path)))) {
+    playhead::write_file(version_path, version_content);
+    get_system_disk().sync(version_path);
+    get_system_disk().sync(path_);
+  }
+  if (!fs::exists(version_path)) {
+    throw Error(ErrorCode::bad_request,
+                fmt::format("{} is no backup{}", path_.string(), access == Access::write ? ", and is not empty" : ""));
+  }
+  if (read_file(version_path) != version_content) {
+    throw Error(ErrorCode::bad_request,
+                fmt::format("{} names a version that this release cannot read", version_path.string()));
+  }
+  if (access == Access::write) {
+    fs::remove_all(path_ / temporary_directory_name);
+    fs::create_directory(path_ / temporary_directory_name);
+  }
+}
+
+fs::path BackupDirectory::get_path(const fs::path& relative_path) const {
+  if (relative_path.empty() || relative_path.is_absolute() || std::ranges::count(relative_path, fs::path("..")) > 0) {
+    throw Error(ErrorCode::bad_request, fmt::format("the path '{}' is outside the backup", relative_path.string()));
+  }
+  return path_ / relative_path;
+}
+
+fs::path BackupDirectory::make_temporary_path() const {
+  return path_ / temporary_directory_name / encode_hex(generate_random_bytes(8));
+}
+
+void BackupDirectory::commit_file(const fs::path& temporary_path, const fs::path& relative_path) const {
+  Disk& disk = get_system_disk();
+  const fs::path path = get_path(relative_path);
+  disk.sync(temporary_path);
+  disk.create_directories(path.parent_path());
+  disk.rename(temporary_path, path);
+  sync_ancestors(disk, path_, path);
+}
+
+void BackupDirectory::write_file(const fs::path& relative_path, std::string_view content) const {
+  const fs::path temporary_path = make_temporary_path();
+  playhead::write_file(temporary_path, content);
+  commit_file(temporary_path, relative_path);
+}
+
+BackupManifest BackupDirectory::read_manifest(const std::string& film) const {
+  const fs::path path = get_path(get_manifest_path(film));
+  try {
+    return fs::exists(path) ? Json::parse(read_file(path)).get<BackupManifest>() : BackupManifest();
+  } catch (const Json::exception& exception) {
+    throw Error(ErrorCode::source_damaged,
+                fmt::format("{} is damaged; delete it and back up again ({})", path.string(), exception.what()));
+  }
+}
+
+void BackupDirectory::write_manifest(const std::string& film, const BackupManifest& manifest) const {
+  write_file(get_manifest_path(film), dump_json(manifest) + "\n");
+}
+
+void BackupDirectory::write_checksum_list() const {
+  std::string lines;
+  for (const std::string& name : list_file_names(path_ / manifest_directory_name)) {
+    const BackupManifest manifest = name.ends_with(".json") ? read_manifest(fs::path(name).stem()) : BackupManifest();
+    for (const BackupFile& file : std::views::values(manifest.files)) {
+      lines += fmt::format("{}  {}\n", file.sha256, file.path);
+    }
+  }
+  write_file("SHA256SUMS", lines);
+}
+
+std::string BackupDirectory::make_film_directory(const std::string& film, const std::string& title) {
+  return fmt::format("films/{} [{}]", make_safe_text(title, maximum_stem_size),
+                     make_safe_text(film, maximum_stem_size));
+}
+
+JsonLines::JsonLines(fs::path path) : path_(std::move(path)) {
+  std::ifstream file(path_);
+  std::int64_t offset = 0;
+  for (std::string line; std::getline(file, line); offset += std::ssize(line) + 1) {
+    if (!line.empty()) {
+      lines_.emplace_back(offset, line.size());
+    }
+  }
+  if (!file.eof() || file.bad()) {
+    throw_errno("cannot read " + path_.string());
+  }
+}
+
+Json JsonLines::read_line(std::size_t index) const {
+  std::string line;
+  LocalFile(path_).read_range(lines_.at(index).first, lines_.at(index).second, line);
+  Json object = Json::parse(line, nullptr, false);
+  if (!object.is_object()) {
+    throw Error(ErrorCode::source_damaged, fmt::format("line {} of {} is damaged", index + 1, path_.string()));
+  }
+  return object;
+}
+
+}  // namespace playhead

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+
+#include "core/file.hpp"
+#include "core/json.hpp"
+
+namespace playhead {
+
+/// A file of a backup that has been verified.
+struct BackupFile {
+  /// Relative to the backup's directory.
+  std::string path;
+  std::int64_t size = 0;
+  std::string sha256;
+  /// When it was written, in nanoseconds of the file clock. A file with another time is verified again.
+  std::int64_t modified_at = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BackupFile, path, size, sha256, modified_at)
+
+/// What a backup has of one film.
+struct BackupManifest {
+  /// Relative to the backup's directory. It stays when the film is renamed.
+  std::string directory;
+  /// By the index in the film's torrent, as text. A replaced poster is under `poster_key`.
+  std::map<std::string, BackupFile> files;
+
+  static constexpr auto poster_key = "poster";
+
+  /// Returns a path in `directory` that resembles `name`, and that no other file has, also if case is ignored. It is
+  /// valid on the file systems of Linux, Windows and macOS.
+  std::string choose_path(const std::string& key, const std::filesystem::path& name) const;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BackupManifest, directory, files)
+
+/// The layout of a backup; see docs/backup.md. A file is written under a temporary name, synced and renamed, and a
+/// manifest names only such files. So an interruption leaves every earlier file intact. Threads may share it.
+class BackupDirectory {
+ public:
+  enum class Access { read, write };
+
+  static constexpr auto catalogue_name = "catalogue.jsonl";
+  static constexpr auto revocations_name = "revocations.jsonl";
+  static constexpr auto members_name = "members.jsonl";
+
+  /// For `write`, it creates a missing directory. Throws ErrorCode::bad_request if the directory is no backup and not
+  /// empty, and ErrorCode::conflict if another command is using it.
+  BackupDirectory(std::filesystem::path path, Access access);
+
+  /// Throws ErrorCode::bad_request if `relative_path` leads out of the directory.
+  std::filesystem::path get_path(const std::filesystem::path& relative_path) const;
+  /// Returns a path that no other call has returned. The next backup deletes what is left there.
+  std::filesystem::path make_temporary_path() const;
+  /// Syncs `temporary_path`, and moves it to `relative_path` durably.
+  void commit_file(const std::filesystem::path& temporary_path, const std::filesystem::path& relative_path) const;
+  void write_file(const std::filesystem::path& relative_path, std::string_view content) const;
+
+  /// Returns a manifest without files if there is none. Throws ErrorCode::source_damaged.
+  BackupManifest read_manifest(const std::string& film) const;
+  void write_manifest(const std::string& film, const BackupManifest& manifest) const;
+  /// Writes SHA256SUMS for the files of all manifests.
+  void write_checksum_list() const;
+
+  static std::string make_film_directory(const std::string& film, const std::string& title);
+
+ private:
+  std::filesystem::path path_;
+  FileDescriptor lock_;
+};
+
+/// A file with one JSON object on each line, which threads may read in any order.
+class JsonLines {
+ public:
+  /// Throws std::system_error.
+  explicit JsonLines(std::filesystem::path path);
+
+  std::size_t size() const { return lines_.size(); }
+  /// Throws ErrorCode::source_damaged, naming the line.
+  Json read_line(std::size_t index) const;
+
+ private:
+  std::filesystem::path path_;
+  /// The offset and the size of each line that is not empty.
+  std::vector<std::pair<std::int64_t, std::int64_t>> lines_;
+};
+
+}  // namespace playhead

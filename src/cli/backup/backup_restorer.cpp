@@ -1,0 +1,150 @@
+#include "catalogue/catalogue.hpp"
+#include "cli/backup/backup_commands.hpp"
+#include "cli/backup/backup_directory.hpp"
+#include "cli/commands.hpp"
+#include "cli/transfer/fleet_client.hpp"
+#include "cli/transfer/local_file.hpp"
+#include "cli/transfer/parallel.hpp"
+#include "core/format_bytes.hpp"
+
+namespace playhead {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t max_batch_count = 100;
+constexpr std::size_t max_batch_size = 4 << 20;
+/// One film is verified while another is sent, and a disk still reads long runs.
+constexpr std::size_t concurrent_film_count = 4;
+
+class BackupRestorer {
+ public:
+  explicit BackupRestorer(const ApiCommand& command)
+      : directory_(command.get_argument("DIRECTORY"), BackupDirectory::Access::read),
+        catalogue_(directory_.get_path(BackupDirectory::catalogue_name)),
+        reporter_(catalogue_.size()),
+        client_(command, reporter_) {}
+
+  int run() {
+    // No film is listed before the revoked members are refused.
+    const std::size_t revocation_count = restore_entries(BackupDirectory::revocations_name, "/v1/revocation-state");
+    restore_entries(BackupDirectory::members_name, "/v1/member-state");
+    run_in_parallel(catalogue_.size(), concurrent_film_count, [this](std::size_t index) {
+      restore_and_report(index);
+      reporter_.count_finished_film();
+    });
+    reporter_.print_result(fmt::format("{} films are kept and {} revocations apply; {} sent, {} failed",
+                                       kept_count_.load(), revocation_count, format_bytes(sent_bytes_),
+                                       failure_count_.load()));
+    return failure_count_ == 0 ? EXIT_SUCCESS : int{exit_failure};
+  }
+
+ private:
+  /// Returns the number of entries.
+  std::size_t restore_entries(const char* name, const std::string& target) {
+    const JsonLines lines(directory_.get_path(name));
+    for (std::size_t index = 0; index < lines.size();) {
+      Json entries = Json::array();
+      for (std::size_t size = 0; index < lines.size() && entries.size() < max_batch_count && size < max_batch_size;
+           ++index) {
+        entries.push_back(lines.read_line(index));
+        size += dump_json(entries.back()).size();
+      }
+      client_.call_api({"POST", target, {}, dump_json({{"entries", entries}})});
+    }
+    return lines.size();
+  }
+
+  void restore_and_report(std::size_t index) {
+    std::string name = fmt::format("entry {}", index + 1);
+    try {
+      const Json entry = catalogue_.read_line(index);
+      const Json reply = client_.call_api({"POST", "/v1/catalogue", {}, dump_json(entry)});
+      if (entry.at("record").is_null()) {
+        return;
+      }
+      const auto record = entry.at("record").get<FilmRecord>();
+      name = fmt::format("{} ({})", record.title, record.id);
+      if (reply.at("is_removed").get<bool>()) {
+        reporter_.print_message(fmt::format("skipped {}: it has been removed since the backup", name));
+      } else {
+        restore_film(record, name);
+      }
+    } catch (const FleetError&) {
+      throw;
+    } catch (const std::runtime_error& error) {
+      report_failure(fmt::format("{} is not restored: {}", name, error.what()));
+    }
+  }
+
+  void report_failure(const std::string& message) {
+    ++failure_count_;
+    reporter_.print_message(message);
+  }
+
+  void restore_film(const FilmRecord& record, const std::string& name) {
+    const std::string& film = record.id.value;
+    BackupManifest manifest = directory_.read_manifest(film);
+    // The fleet may have had later commands for the film.
+    const Json current = client_.call_api({.target = get_film_path(film)});
+    if (const auto poster = manifest.files.extract(BackupManifest::poster_key);
+        poster && current.value("poster_url", "").ends_with("?v=" + record.poster_digest) &&
+        !record.poster_digest.empty() && poster.mapped().sha256.starts_with(record.poster_digest)) {
+      if (const std::optional<fs::path> path = find_intact_file(poster.mapped())) {
+        client_.call_api({"PUT", get_film_path(film) + "/poster", {}, read_file(*path)});
+      }
+    }
+    if (manifest.files.empty() || current.value("is_released", false)) {
+      if (record.was_kept && manifest.files.empty()) {
+        throw Error(ErrorCode::not_found, "the backup has only its torrent");
+      }
+      reporter_.print_message(fmt::format("{} is listed, and is not kept", name));
+      return;
+    }
+    const auto find_file = [&](const ReleaseFile& file) {
+      const auto found = manifest.files.find(std::to_string(file.index));
+      return found == manifest.files.end() ? std::nullopt : find_intact_file(found->second);
+    };
+    const UploadResult result = client_.upload_film(film, {find_file, true});
+    ++kept_count_;
+    sent_bytes_ += result.sent_bytes;
+    if (result.sent_bytes > 0) {
+      reporter_.print_message(fmt::format("restored {}", name));
+    }
+  }
+
+  /// Reports a file that is missing or damaged.
+  std::optional<fs::path> find_intact_file(const BackupFile& file) {
+    fs::path path = directory_.get_path(file.path);
+    const auto on_progress = [&, activity = "verifying " + path.filename().string()](std::int64_t done_bytes) {
+      reporter_.report_progress(activity, done_bytes, file.size);
+    };
+    try {
+      if (LocalFile(path).compute_sha256(on_progress) == file.sha256) {
+        return path;
+      }
+      report_failure(fmt::format("{} is damaged", path.string()));
+    } catch (const std::system_error& error) {
+      report_failure(error.what());
+    }
+    return std::nullopt;
+  }
+
+  BackupDirectory directory_;
+  JsonLines catalogue_;
+  ProgressReporter reporter_;
+  FleetClient client_;
+  std::atomic<std::int64_t> sent_bytes_ = 0;
+  std::atomic<int> kept_count_ = 0;
+  std::atomic<int> failure_count_ = 0;
+};
+
+}  // namespace
+
+void restore_fleet(const ApiCommand& command) {
+  if (const int exit_code = BackupRestorer(command).run(); exit_code != EXIT_SUCCESS) {
+    throw CLI::RuntimeError(exit_code);
+  }
+}
+
+}  // namespace playhead

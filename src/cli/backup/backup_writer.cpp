@@ -1,0 +1,300 @@
+#include <future>
+#include <set>
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "catalogue/revocations.hpp"
+#include "cli/backup/backup_commands.hpp"
+#include "cli/backup/backup_directory.hpp"
+#include "cli/commands.hpp"
+#include "cli/transfer/fleet_client.hpp"
+#include "cli/transfer/local_file.hpp"
+#include "cli/transfer/parallel.hpp"
+#include "core/base64.hpp"
+#include "core/format_bytes.hpp"
+#include "core/hash.hpp"
+#include "core/scope_exit.hpp"
+#include "library/poster_store.hpp"
+#include "net/url.hpp"
+
+namespace playhead {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::int64_t read_size = 8 << 20;
+/// Their product bounds the memory. One film is verified while the other is read.
+constexpr std::size_t concurrent_film_count = 2;
+constexpr std::size_t concurrent_read_count = 4;
+
+std::int64_t query_modification_time(const fs::path& path) {
+  return fs::last_write_time(path).time_since_epoch() / std::chrono::nanoseconds(1);
+}
+
+class BackupWriter {
+ public:
+  explicit BackupWriter(const ApiCommand& command)
+      : should_verify_(command.has_argument("--verify")),
+        client_(command, reporter_),
+        directory_(command.get_argument("DIRECTORY"), BackupDirectory::Access::write) {}
+
+  int run() {
+    write_fleet_state();
+    const JsonLines catalogue(directory_.get_path(BackupDirectory::catalogue_name));
+    reporter_.set_film_count(catalogue.size());
+    run_in_parallel(catalogue.size(), concurrent_film_count, [&](std::size_t index) {
+      back_up_and_report(catalogue.read_line(index));
+      reporter_.count_finished_film();
+    });
+    directory_.write_checksum_list();
+    reporter_.print_result(fmt::format("{} films are backed up; {} copied, {} failed", film_count_.load(),
+                                       format_bytes(copied_bytes_), failure_count_.load()));
+    return failure_count_ == 0 ? EXIT_SUCCESS : int{exit_failure};
+  }
+
+ private:
+  /// A list of the fleet that has been written to a temporary file.
+  struct Export {
+    fs::path path;
+    FileDescriptor file;
+    std::set<std::string> keys;
+    /// The fleet's messages about the entries that it has left out.
+    std::string failures;
+  };
+
+  Export export_entries(const std::string& target, const std::string& key_name) {
+    Export result{directory_.make_temporary_path()};
+    // It may hold passkeys and members' names.
+    result.file = open_file(result.path, O_WRONLY | O_CREAT, 0600);
+    for (std::optional<std::string> after = ""; after;) {
+      const Json page = client_.call_api({.target = target + encode_url_component(*after)});
+      for (const Json& entry : page.at("entries")) {
+        result.keys.insert(entry.at(key_name).get<std::string>());
+        write_all(result.file.get(), dump_json(entry) + "\n");
+      }
+      for (const std::string& failure : page.value("failures", std::vector<std::string>())) {
+        report_failure(failure);
+        result.failures += failure;
+      }
+      page.at("next").get_to(after);
+    }
+    return result;
+  }
+
+  /// Calls `on_missing` with each entry of the previous backup's file `name` that `current` lacks.
+  void find_missing_entries(const char* name, const Export& current, const std::string& key_name,
+                            const std::function<void(const Json&)>& on_missing) const {
+    if (!fs::exists(directory_.get_path(name))) {
+      return;
+    }
+    const JsonLines previous(directory_.get_path(name));
+    for (std::size_t index = 0; index < previous.size(); ++index) {
+      if (const Json entry = previous.read_line(index); !current.keys.contains(entry.at(key_name))) {
+        on_missing(entry);
+      }
+    }
+  }
+
+  /// A fleet forgets neither a film, even a removed one, nor a member's revocation. So one that lacks any has lost its
+  /// data or is another fleet, and must not replace the backup that could restore it.
+  void write_fleet_state() {
+    const auto refuse_fleet = [](const std::string& description) {
+      throw Error(ErrorCode::conflict,
+                  fmt::format("the backup has {}, which this fleet has never had; it is unchanged. Run `playhead "
+                              "restore` first, or back up to another directory",
+                              description));
+    };
+    const Export revocations = export_entries("/v1/revocation-state?after=", "key");
+    find_missing_entries(BackupDirectory::revocations_name, revocations, "key", [&](const Json& entry) {
+      if (entry.at("key").get<std::string>().starts_with(Revocation::make_member_key(""))) {
+        refuse_fleet(fmt::format("a revocation of the member {}", dump_json(entry.at("member"))));
+      }
+    });
+    const Export members = export_entries("/v1/member-state?after=", "key");
+    const Export catalogue = export_entries("/v1/catalogue?skip_failures=true&after=", "film");
+    find_missing_entries(BackupDirectory::catalogue_name, catalogue, "film", [&](const Json& entry) {
+      const std::string film = entry.at("film");
+      if (catalogue.failures.find(film) != std::string::npos) {
+        // The fleet has lost the film's torrent, which this entry has.
+        write_all(catalogue.file.get(), dump_json(entry) + "\n");
+      } else if (!entry.at("record").is_null()) {
+        refuse_fleet("the film " + film);
+      }
+    });
+    directory_.commit_file(revocations.path, BackupDirectory::revocations_name);
+    directory_.commit_file(members.path, BackupDirectory::members_name);
+    directory_.commit_file(catalogue.path, BackupDirectory::catalogue_name);
+  }
+
+  void report_failure(const std::string& message) {
+    ++failure_count_;
+    reporter_.print_message(message);
+  }
+
+  void back_up_and_report(const Json& entry) {
+    if (entry.at("record").is_null()) {
+      return;
+    }
+    const auto record = entry.at("record").get<FilmRecord>();
+    try {
+      if (back_up_film(record, Bytes(decode_base64(entry.at("metainfo_base64").get<std::string>())))) {
+        ++film_count_;
+      } else if (record.was_kept) {
+        throw Error(ErrorCode::conflict, "no reachable host has all of it");
+      } else {
+        reporter_.print_message(
+            fmt::format("{} ({}) is not kept, so only its torrent is backed up", record.title, record.id));
+      }
+    } catch (const FleetError&) {
+      throw;
+    } catch (const Error& error) {
+      report_failure(fmt::format("{} ({}) is not backed up: {}", record.title, record.id, error.what()));
+    }
+  }
+
+  /// Returns whether the backup has the film's video.
+  bool back_up_film(const FilmRecord& record, const Bytes& metainfo) {
+    const std::string& film = record.id.value;
+    BackupManifest manifest = directory_.read_manifest(film);
+    if (manifest.directory.empty()) {
+      manifest.directory = BackupDirectory::make_film_directory(film, record.title);
+    }
+    back_up_poster(record, manifest);
+    if (metainfo.empty() || record.keep == false || record.state == FilmState::failed) {
+      return false;
+    }
+    const Json files = client_.call_api({.target = get_film_path(film) + "/files"}).at("files");
+    const fs::path video_directory = fs::path(files.at(0).at("path").get<std::string>()).parent_path();
+    bool has_video = false;
+    for (const Json& listed : files) {
+      const ReleaseFile file{listed.at("file_index"), listed.at("path").get<std::string>(), listed.at("size")};
+      const std::string key = std::to_string(file.index);
+      bool is_backed_up = is_intact(film, manifest, key);
+      if (!is_backed_up && listed.at("is_stored").get<bool>()) {
+        const fs::path name = file.path.lexically_relative(video_directory);
+        const std::string path =
+            manifest.files.contains(key)
+                ? manifest.files.at(key).path
+                : manifest.choose_path(key, name.empty() || *name.begin() == ".." ? file.path.filename() : name);
+        manifest.files[key] = copy_file(film, file, TorrentPieces({metainfo}), path);
+        directory_.write_manifest(film, manifest);
+        is_backed_up = true;
+      }
+      has_video =
+          &listed == &files.at(0) ? is_backed_up : has_video && (is_backed_up || !listed.at("is_source").get<bool>());
+    }
+    return has_video;
+  }
+
+  bool is_intact(const std::string& film, BackupManifest& manifest, const std::string& key) {
+    if (!manifest.files.contains(key)) {
+      return false;
+    }
+    BackupFile& file = manifest.files.at(key);
+    const fs::path path = directory_.get_path(file.path);
+    try {
+      const LocalFile local(path);
+      const std::int64_t modified_at = query_modification_time(path);
+      if (local.get_size() == file.size &&
+          ((!should_verify_ && modified_at == file.modified_at) ||
+           local.compute_sha256(make_progress_callback("verifying", path, file.size)) == file.sha256)) {
+        if (std::exchange(file.modified_at, modified_at) != modified_at) {
+          directory_.write_manifest(film, manifest);
+        }
+        return true;
+      }
+      reporter_.print_message(fmt::format("{} is damaged", path.string()));
+    } catch (const std::system_error& error) {
+      reporter_.print_message(error.what());
+    }
+    return false;
+  }
+
+  ProgressCallback make_progress_callback(const char* verb, const fs::path& path, std::int64_t size) {
+    return [this, activity = fmt::format("{} {}", verb, path.filename().string()), size](std::int64_t done_bytes) {
+      reporter_.report_progress(activity, done_bytes, size);
+    };
+  }
+
+  BackupFile copy_file(const std::string& film, const ReleaseFile& file, const TorrentPieces& pieces,
+                       const std::string& path) {
+    const fs::path temporary_path = directory_.make_temporary_path();
+    const ScopeExit on_exit([&temporary_path] { ::unlink(temporary_path.c_str()); });
+    const FileDescriptor output = open_file(temporary_path, O_WRONLY | O_CREAT);
+    const ProgressCallback on_progress = make_progress_callback("copying", path, file.size);
+    run_in_parallel((file.size + read_size - 1) / read_size, concurrent_read_count, [&](std::size_t index) {
+      const std::int64_t offset = static_cast<std::int64_t>(index) * read_size;
+      const Bytes content = fetch_range(film, {file.index, offset, std::min(read_size, file.size - offset)});
+      const FileDescriptor own_output = open_file(temporary_path, O_WRONLY);
+      check_system_call(::lseek(own_output.get(), offset, SEEK_SET), "lseek");
+      write_all(own_output.get(), content.view());
+      on_progress(offset);
+    });
+    check_system_call(::fsync(output.get()), "cannot sync " + temporary_path.string());
+    // The verification then reads what the disk has.
+    ::posix_fadvise(output.get(), 0, 0, POSIX_FADV_DONTNEED);
+    const LocalFile copy(temporary_path);
+    auto comparison =
+        std::async(std::launch::async, [&] { return copy.compare_pieces(pieces, file.index, [](std::int64_t) {}); });
+    const std::string sha256 = copy.compute_sha256(make_progress_callback("verifying", path, file.size));
+    if (comparison.get().has_mismatch) {
+      throw Error(ErrorCode::source_damaged,
+                  fmt::format("the copy of {} does not match its torrent", file.path.string()));
+    }
+    directory_.commit_file(temporary_path, path);
+    copied_bytes_ += file.size;
+    reporter_.print_message(fmt::format("copied {}", path));
+    return {path, file.size, sha256, query_modification_time(directory_.get_path(path))};
+  }
+
+  Bytes fetch_range(const std::string& film, const FileExtent& extent) const {
+    const HttpResponse response =
+        client_.send_request({.target = fmt::format("{}/files/{}?offset={}&size={}", get_film_path(film),
+                                                    extent.file_index, extent.offset, extent.size)});
+    if (std::ssize(response.body) != extent.size ||
+        get_header(response.headers, "playhead-checksum") !=
+            fmt::format("{:016x}", compute_checksum(response.body.view()))) {
+      throw Error(ErrorCode::source_damaged,
+                  fmt::format("the bytes from offset {} were damaged in transit", extent.offset));
+    }
+    return response.body;
+  }
+
+  void back_up_poster(const FilmRecord& record, BackupManifest& manifest) {
+    const std::string key = BackupManifest::poster_key;
+    if (record.poster_digest.empty() || (is_intact(record.id.value, manifest, key) &&
+                                         manifest.files.at(key).sha256.starts_with(record.poster_digest))) {
+      return;
+    }
+    const Bytes image = client_.send_request({.target = get_film_path(record.id.value) + "/poster"}).body;
+    if (compute_poster_digest(image.view()) != record.poster_digest) {
+      report_failure(fmt::format("no reachable host has the poster of {} ({})", record.title, record.id));
+      return;
+    }
+    const std::string extension = fs::path(find_image_type(image.view())).filename();
+    const std::string path = manifest.choose_path(key, fmt::format("poster-{}.{}", record.poster_digest, extension));
+    directory_.write_file(path, image.view());
+    manifest.files[key] = {path, std::ssize(image), encode_hex(compute_sha256(image.view())),
+                           query_modification_time(directory_.get_path(path))};
+    directory_.write_manifest(record.id.value, manifest);
+  }
+
+  bool should_verify_;
+  ProgressReporter reporter_{0};
+  FleetClient client_;
+  BackupDirectory directory_;
+  std::atomic<std::int64_t> copied_bytes_ = 0;
+  std::atomic<int> film_count_ = 0;
+  std::atomic<int> failure_count_ = 0;
+};
+
+}  // namespace
+
+void back_up_fleet(const ApiCommand& command) {
+  if (const int exit_code = BackupWriter(command).run(); exit_code != EXIT_SUCCESS) {
+    throw CLI::RuntimeError(exit_code);
+  }
+}
+
+}  // namespace playhead

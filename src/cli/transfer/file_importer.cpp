@@ -1,0 +1,292 @@
+#include "cli/transfer/file_importer.hpp"
+
+#include <condition_variable>
+#include <ranges>
+
+#include "cli/commands.hpp"
+#include "cli/transfer/file_scanner.hpp"
+#include "cli/transfer/fleet_client.hpp"
+#include "cli/transfer/local_file.hpp"
+#include "cli/transfer/parallel.hpp"
+#include "core/base64.hpp"
+#include "core/scope_exit.hpp"
+#include "import/nfo_reader.hpp"
+#include "swarm/upload_torrent.hpp"
+
+namespace playhead {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Only one file above this size is hashed or sent at a time, so that a disk reads sequentially, and the page cache
+/// still has the file when it is sent. The next is hashed meanwhile.
+constexpr std::int64_t large_file_size = 256 << 20;
+
+enum class Outcome { added, completed, present };
+// NOLINTNEXTLINE(modernize-avoid-c-arrays,modernize-type-traits,modernize-use-ranges)
+NLOHMANN_JSON_SERIALIZE_ENUM(Outcome, {{Outcome::added, "added"},
+                                       {Outcome::completed, "completed"},
+                                       {Outcome::present, "present"}})
+
+struct ImportedFilm {
+  std::string film_id;
+  std::string title;
+  Outcome outcome = Outcome::added;
+};
+
+class FileImporter {
+ public:
+  FileImporter(const ApiCommand& command, ScannedFiles scanned)
+      : prints_json_(command.has_argument("--json")),
+        scanned_(std::move(scanned)),
+        plan_(plan_upload(scanned_.files, scanned_.selections)),
+        reporter_(plan_.films.size()),
+        client_(command, reporter_) {
+    for (const ReleaseFile& file : scanned_.files) {
+      files_by_size_.emplace(file.size, file.path);
+    }
+  }
+
+  int run() {
+    for (const auto& [path, reason] : scanned_.failures) {
+      report_skipped_file(path, reason, exit_bad_input);
+    }
+    for (const auto& [path, reason] : scanned_.ignored) {
+      report_skipped_file(path, reason, EXIT_SUCCESS);
+    }
+    for (const auto& [index, reason] : plan_.skipped) {
+      const ReleaseFile& file = scanned_.files.at(index);
+      const bool is_failure = file.size == 0 && guess_file_kind(file) == FileKind::video;
+      report_skipped_file(file.path, reason, is_failure ? int{exit_bad_input} : EXIT_SUCCESS);
+    }
+    run_in_parallel(plan_.films.size(), FleetClient::concurrent_film_count,
+                    [this](std::size_t index) { import_and_report(plan_.films[index]); });
+    reporter_.print_message(fmt::format("films: {} added, {} completed, {} present; files: {} skipped",
+                                        counts_[Outcome::added], counts_[Outcome::completed], counts_[Outcome::present],
+                                        skipped_count_));
+    if (plan_.films.empty()) {
+      reporter_.print_message("no video has been found");
+      return exit_bad_input;
+    }
+    return exit_code_;
+  }
+
+ private:
+  void report_skipped_file(const fs::path& path, const std::string& reason, int exit_code) {
+    const std::scoped_lock lock(mutex_);
+    ++skipped_count_;
+    exit_code_ = std::max(exit_code_, exit_code);
+    reporter_.print_message(fmt::format("skipped {}: {}", path.string(), reason));
+    if (prints_json_) {
+      reporter_.print_result(dump_json({{"path", path.string()}, {"outcome", "skipped"}, {"reason", reason}}));
+    }
+  }
+
+  const ReleaseFile& get_video(const PlannedFilm& film) const { return scanned_.files.at(film.files.front().index); }
+
+  void import_and_report(const PlannedFilm& film) {
+    const fs::path& path = get_video(film).path;
+    try {
+      const ImportedFilm imported = import_film(film);
+      const std::scoped_lock lock(mutex_);
+      ++counts_[imported.outcome];
+      reporter_.print_message(
+          fmt::format("{} {}: {}", Json(imported.outcome).get<std::string>(), path.string(), imported.title));
+      reporter_.print_result(prints_json_ ? dump_json({{"path", path.string()},
+                                                       {"outcome", imported.outcome},
+                                                       {"film_id", imported.film_id},
+                                                       {"title", imported.title}})
+                                          : imported.film_id);
+    } catch (const FleetError&) {
+      throw;
+    } catch (const Error& error) {
+      report_skipped_file(path, error.what(), is_retryable(error.get_code()) ? exit_retry_later : exit_bad_input);
+    } catch (const std::system_error& error) {
+      report_skipped_file(path, error.what(), exit_bad_input);
+    }
+    reporter_.count_finished_film();
+  }
+
+  ProgressCallback make_progress_callback(const std::string& verb, const ReleaseFile& file) {
+    return [this, activity = fmt::format("{} {}", verb, file.path.filename().string()),
+            size = file.size](std::int64_t done_bytes) { reporter_.report_progress(activity, done_bytes, size); };
+  }
+
+  ImportedFilm import_film(const PlannedFilm& film) {
+    std::unique_lock hashing_lock(large_hashing_mutex_, std::defer_lock);
+    std::unique_lock sending_lock(large_sending_mutex_, std::defer_lock);
+    const bool is_large = get_video(film).size > large_file_size;
+    if (is_large) {
+      hashing_lock.lock();
+    }
+    const LocalFile video(get_video(film).path);
+    const HashedFile hashed{film.files.front().path, video.get_size(),
+                            video.hash_pieces(make_progress_callback("hashing", get_video(film)))};
+    if (video.has_changed()) {
+      throw Error(ErrorCode::conflict, "it is being written to");
+    }
+    if (is_large) {
+      sending_lock.lock();
+      hashing_lock.unlock();
+    }
+    const std::string digest = compute_upload_digest(hashed);
+    const Subscription lock = lock_digest(digest);
+    const Json matches =
+        client_.call_api({.target = fmt::format("/v1/uploads/matches?digest={}&size={}", digest, hashed.size)});
+    for (const std::string film_id : matches.at("film_ids")) {
+      if (std::optional<ImportedFilm> imported = complete_torrent_film(film, video, film_id)) {
+        return *std::move(imported);
+      }
+    }
+    const Json& known_id = matches.at("uploaded_film_id");
+    return known_id.is_null() ? create_film(film, video, hashed) : complete_film(film, known_id);
+  }
+
+  /// Makes copies of one video take turns, so that the second finds the first.
+  Subscription lock_digest(const std::string& digest) {
+    std::unique_lock lock(mutex_);
+    digest_released_.wait(lock, [&] { return locked_digests_.insert(digest).second; });
+    return Subscription([this, digest] {
+      const std::scoped_lock release_lock(mutex_);
+      locked_digests_.erase(digest);
+      digest_released_.notify_all();
+    });
+  }
+
+  /// Returns nullopt if the film has another video, or cannot be completed from the local files.
+  std::optional<ImportedFilm> complete_torrent_film(const PlannedFilm& film, const LocalFile& video,
+                                                    const std::string& film_id) {
+    try {
+      const TorrentPieces pieces({client_.send_request({.target = get_film_path(film_id) + "/torrent"}).body});
+      const int file_index = fetch_files(film_id).at(0).at("file_index");
+      const auto comparison =
+          video.compare_pieces(pieces, file_index, make_progress_callback("comparing", get_video(film)));
+      if (comparison.matching_count > 0 && !comparison.has_mismatch) {
+        return complete_film(film, film_id);
+      }
+    } catch (const FleetError&) {
+      throw;
+    } catch (const Error& error) {
+      if (is_retryable(error.get_code())) {
+        throw;
+      }
+      reporter_.print_message(fmt::format("{} becomes a film of its own, because it cannot complete film {}: {}",
+                                          get_video(film).path.string(), film_id, error.what()));
+    }
+    return std::nullopt;
+  }
+
+  Json fetch_files(const std::string& film_id) const {
+    return client_.call_api({.target = get_film_path(film_id) + "/files"}).at("files");
+  }
+
+  ImportedFilm complete_film(const PlannedFilm& film, const std::string& film_id) {
+    const UploadResult result = upload_film(film, film_id);
+    const Json files = film.files.size() > 1 ? fetch_files(film_id) : Json::array();
+    for (const PlannedFile& planned : film.files | std::views::drop(1)) {
+      const ReleaseFile& local = scanned_.files.at(planned.index);
+      if (std::ranges::none_of(files, [&local](const Json& file) { return file.at("size") == local.size; })) {
+        report_skipped_file(
+            local.path, fmt::format("film {} has been added without it; remove that film and add it again", film_id),
+            EXIT_SUCCESS);
+      }
+    }
+    return {film_id, result.title, result.sent_bytes > 0 ? Outcome::completed : Outcome::present};
+  }
+
+  ImportedFilm create_film(const PlannedFilm& film, const LocalFile& video, const HashedFile& hashed_video) {
+    Json body{{"name", film.name}, {"nfo_files", Json::array()}};
+    for (const PlannedFile& planned : film.files) {
+      const ReleaseFile& file = scanned_.files.at(planned.index);
+      const LocalFile local(file.path);
+      const bool is_video = &planned == &film.files.front();
+      body["files"].push_back(
+          {{"path", planned.path},
+           {"size", local.get_size()},
+           {"piece_hashes", encode_base64(is_video ? hashed_video.piece_hashes
+                                                   : local.hash_pieces(make_progress_callback("hashing", file)))}});
+    }
+    for (const int index : film.nfo_indexes) {
+      const LocalFile local(scanned_.files.at(index).path);
+      std::string content;
+      local.read_range(0, std::min(local.get_size(), maximum_nfo_size + 1), content);
+      body["nfo_files"].push_back(
+          {{"path", scanned_.files.at(index).path.string()}, {"content", encode_base64(content)}});
+    }
+    const Json created = client_.call_api({"POST", "/v1/uploads", {}, dump_json(body)});
+    const std::string film_id = created.at("film_id");
+    for (const std::string warning : created.at("warnings")) {
+      reporter_.print_message(warning);
+    }
+    try {
+      return {film_id, upload_film(film, film_id).title, Outcome::added};
+    } catch (const FleetError&) {
+      throw;
+    } catch (const std::runtime_error&) {
+      // The film does not fit, or its files cannot be read or have changed, so no later upload would complete it.
+      if (created.at("is_new").get<bool>()) {
+        remove_film(film_id);
+      }
+      if (video.has_changed()) {
+        throw Error(ErrorCode::conflict, "it is being written to");
+      }
+      throw;
+    }
+  }
+
+  void remove_film(const std::string& film_id) const {
+    try {
+      client_.call_api({"DELETE", get_film_path(film_id)});
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::not_found) {
+        throw;
+      }
+    }
+  }
+
+  UploadResult upload_film(const PlannedFilm& film, const std::string& film_id) {
+    return client_.upload_film(film_id, {std::bind_front(&FileImporter::find_local_file, this, std::cref(film))});
+  }
+
+  /// Returns the file of the same size that most likely is `file` of a torrent. Names may have changed since, so the
+  /// film's own files come first, and then those whose paths end most alike.
+  std::optional<fs::path> find_local_file(const PlannedFilm& film, const ReleaseFile& file) const {
+    const auto get_rank = [&](const fs::path& path) {
+      const auto count_common = [](const auto& left, const auto& right) {
+        return std::ranges::mismatch(left, right).in1 - left.begin();
+      };
+      const bool is_own = std::ranges::any_of(
+          film.files, [&](const PlannedFile& planned) { return scanned_.files.at(planned.index).path == path; });
+      return std::tuple(is_own,
+                        count_common(std::views::reverse(path.native()), std::views::reverse(file.path.native())),
+                        count_common(path.native(), get_video(film).path.native()));
+    };
+    const auto [first, last] = files_by_size_.equal_range(file.size);
+    const auto paths = std::views::values(std::ranges::subrange(first, last));
+    return paths.empty() ? std::nullopt : std::optional(*std::ranges::max_element(paths, {}, get_rank));
+  }
+
+  bool prints_json_;
+  ScannedFiles scanned_;
+  UploadPlan plan_;
+  std::multimap<std::int64_t, fs::path> files_by_size_;
+  ProgressReporter reporter_;
+  FleetClient client_;
+  std::mutex large_hashing_mutex_;
+  std::mutex large_sending_mutex_;
+  /// Guards the members below.
+  std::mutex mutex_;
+  std::condition_variable digest_released_;
+  std::set<std::string> locked_digests_;
+  std::map<Outcome, int> counts_;
+  int skipped_count_ = 0;
+  int exit_code_ = EXIT_SUCCESS;
+};
+
+}  // namespace
+
+int import_files(const ApiCommand& command, const std::vector<fs::path>& paths) {
+  return FileImporter(command, scan_files(paths)).run();
+}
+
+}  // namespace playhead

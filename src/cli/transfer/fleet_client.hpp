@@ -1,0 +1,74 @@
+#pragma once
+
+#include <semaphore>
+
+#include "cli/api_command.hpp"
+#include "cli/transfer/progress_reporter.hpp"
+#include "core/error.hpp"
+#include "media/release/release_file.hpp"
+
+namespace playhead {
+
+/// The fleet has made no progress for `--timeout`, or has refused the token, so the other films would fail too.
+class FleetError : public Error {
+ public:
+  using Error::Error;
+};
+
+/// A local file that the library needs is missing.
+class MissingFileError : public Error {
+ public:
+  explicit MissingFileError(const std::string& message) : Error(ErrorCode::not_found, message) {}
+};
+
+/// Where FleetClient::upload_film() finds the files of a film's torrent.
+struct UploadSource {
+  /// Returns nullopt if there is no such file. It is called once for each file that is needed, and only for those.
+  std::function<std::optional<std::filesystem::path>(const ReleaseFile&)> find_file;
+  /// The files have been verified by other means. See PartScope::own_file. The video is then sent even if a subtitle
+  /// file is missing.
+  bool is_backup = false;
+};
+
+struct UploadResult {
+  std::string title;
+  std::int64_t sent_bytes = 0;
+};
+
+/// Calls the API for commands that run for hours, during which hosts restart. Threads may share it.
+class FleetClient {
+ public:
+  /// The number of requests with a large body that are in flight, which bounds the memory.
+  static constexpr std::size_t transfer_count = 8;
+  static constexpr std::size_t concurrent_film_count = 8;
+
+  /// Adds the option --timeout.
+  static void add_options(CLI::App& command);
+
+  /// Throws at once if the server does not answer or refuses the token.
+  FleetClient(const ApiCommand& command, ProgressReporter& reporter);
+
+  /// Both repeat the request after a retryable error. They throw FleetError, or the Error with which the host refuses.
+  HttpResponse send_request(const HttpRequest& request) const;
+  Json call_api(const HttpRequest& request) const;
+
+  /// Sends what the library lacks of `film`, and returns once the film is kept. Throws FleetError, MissingFileError,
+  /// std::system_error, or the Error with which the host refuses this film.
+  UploadResult upload_film(const std::string& film, const UploadSource& source);
+
+ private:
+  class Upload;
+
+  /// Returns if `error` may pass before `deadline`.
+  void tolerate_error(const Error& error, TimePoint deadline) const;
+
+  const ApiCommand& command_;
+  ProgressReporter& reporter_;
+  Duration timeout_;
+  std::counting_semaphore<transfer_count> transfers_{transfer_count};
+  /// Once one film has not fitted, the others wait less for space.
+  std::atomic<bool> is_library_full_ = false;
+  mutable std::atomic<TimePoint> retry_message_time_ = TimePoint();
+};
+
+}  // namespace playhead

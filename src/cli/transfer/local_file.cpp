@@ -1,0 +1,138 @@
+#include "cli/transfer/local_file.hpp"
+
+#include <fcntl.h>
+#include <openssl/evp.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "cli/transfer/parallel.hpp"
+#include "core/hash.hpp"
+#include "core/log.hpp"
+#include "store/checksummed_file.hpp"
+#include "swarm/upload_torrent.hpp"
+
+namespace playhead {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::int64_t minimum_cached_size = 16 << 20;
+/// The coarsest resolution of a file system's timestamps.
+constexpr std::int64_t timestamp_resolution_s = 2;
+constexpr std::int64_t read_size = 1 << 20;
+
+std::size_t get_hashing_thread_count() { return std::clamp(std::thread::hardware_concurrency(), 1U, 8U); }
+
+/// Returns an empty path if the user has no home directory.
+fs::path find_cache_directory() {
+  if (const char* cache = std::getenv("XDG_CACHE_HOME"); cache != nullptr && *cache != 0) {
+    return fs::path(cache) / "playhead/piece-hashes";
+  }
+  const char* home = std::getenv("HOME");
+  return home == nullptr ? fs::path() : fs::path(home) / ".cache/playhead/piece-hashes";
+}
+
+/// Returns this thread's buffer, empty.
+std::string& get_buffer() {
+  thread_local std::string buffer;
+  buffer.clear();
+  return buffer;
+}
+
+}  // namespace
+
+LocalFile::LocalFile(fs::path path) : path_(std::move(path)), descriptor_(open_file(path_, O_RDONLY | O_NONBLOCK)) {
+  struct stat status{};
+  check_system_call(::fstat(descriptor_.get(), &status), "cannot read " + path_.string());
+  size_ = status.st_size;
+  identity_ = fmt::format("{}-{}", status.st_dev, status.st_ino);
+  has_recent_change_ = status.st_ctim.tv_sec + timestamp_resolution_s >= std::time(nullptr);
+}
+
+std::string LocalFile::query_version() const {
+  struct stat status{};
+  check_system_call(::fstat(descriptor_.get(), &status), "cannot read " + path_.string());
+  return fmt::format("{} {}.{} {}.{}", status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
+                     status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+}
+
+void LocalFile::read_range(std::int64_t offset, std::int64_t size, std::string& output) const {
+  output.resize(output.size() + size);
+  while (size > 0) {
+    const std::int64_t count = ::pread(descriptor_.get(), output.data() + output.size() - size, size, offset);
+    if (count <= 0) {
+      throw std::system_error(count < 0 ? errno : ENODATA, std::generic_category(),
+                              fmt::format("cannot read {} at offset {}", path_.string(), offset));
+    }
+    offset += count;
+    size -= count;
+  }
+}
+
+std::string LocalFile::hash_pieces(const ProgressCallback& on_progress) const {
+  const fs::path cache_directory = size_ < minimum_cached_size ? fs::path() : find_cache_directory();
+  const fs::path cache_path = cache_directory / identity_;
+  try {
+    if (const auto cached = cache_directory.empty() ? std::nullopt : read_checksummed_file(cache_path, version_)) {
+      return std::string(cached->bytes.view());
+    }
+  } catch (const std::runtime_error& error) {
+    log_debug("piece_hashes_not_cached", {{"reason", error.what()}});
+  }
+  const std::size_t piece_count = (size_ + upload_piece_size - 1) / upload_piece_size;
+  std::string hashes(piece_count * piece_hash_size, 0);
+  run_in_parallel(piece_count, get_hashing_thread_count(), [&](std::size_t index) {
+    const std::int64_t offset = static_cast<std::int64_t>(index) * upload_piece_size;
+    std::string& piece = get_buffer();
+    read_range(offset, std::min(upload_piece_size, size_ - offset), piece);
+    hash_upload_piece(piece).copy(&hashes[index * piece_hash_size], piece_hash_size);
+    on_progress(offset);
+  });
+  try {
+    if (!cache_directory.empty() && !has_recent_change_ && !has_changed()) {
+      write_checksummed_file(get_system_disk(), cache_directory, cache_path, attach_checksum(version_, Bytes(hashes)));
+    }
+  } catch (const std::runtime_error& error) {
+    log_debug("piece_hashes_not_cached", {{"reason", error.what()}});
+  }
+  return hashes;
+}
+
+std::string LocalFile::compute_sha256(const ProgressCallback& on_progress) const {
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  EVP_DigestInit_ex(context.get(), EVP_sha256(), nullptr);
+  for (std::int64_t offset = 0; offset < size_; offset += read_size) {
+    std::string& content = get_buffer();
+    read_range(offset, std::min(read_size, size_ - offset), content);
+    EVP_DigestUpdate(context.get(), content.data(), content.size());
+    on_progress(offset);
+  }
+  std::string digest(EVP_MD_get_size(EVP_sha256()), 0);
+  EVP_DigestFinal_ex(context.get(), reinterpret_cast<unsigned char*>(digest.data()), nullptr);
+  return encode_hex(digest);
+}
+
+LocalFile::Comparison LocalFile::compare_pieces(const TorrentPieces& pieces, int file_index,
+                                                const ProgressCallback& on_progress) const {
+  const PieceRange range = pieces.find_pieces({file_index, 0, size_});
+  std::atomic<std::int64_t> matching_count = 0;
+  std::atomic<bool> has_mismatch = false;
+  run_in_parallel(range.size(), get_hashing_thread_count(), [&](std::size_t index) {
+    const PieceIndex piece = range.begin + static_cast<std::int64_t>(index);
+    const std::vector<FileExtent> extents = pieces.list_extents({piece, piece + 1});
+    if (has_mismatch || extents.size() != 1 || !pieces.has_hash(piece)) {
+      return;
+    }
+    std::string& content = get_buffer();
+    read_range(extents.front().offset, extents.front().size, content);
+    if (pieces.check_piece(piece, content)) {
+      ++matching_count;
+    } else {
+      has_mismatch = true;
+    }
+    on_progress(extents.front().offset);
+  });
+  return {matching_count, has_mismatch};
+}
+
+}  // namespace playhead

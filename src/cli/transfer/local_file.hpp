@@ -1,0 +1,53 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+
+#include "core/file.hpp"
+#include "swarm/torrent_pieces.hpp"
+
+// Each function throws std::system_error, with the path in its message.
+namespace playhead {
+
+/// Receives the number of bytes that have been processed. It may be called on any thread.
+using ProgressCallback = std::function<void(std::int64_t)>;
+
+/// A regular file that is open for reading. Threads may share it.
+class LocalFile {
+ public:
+  explicit LocalFile(std::filesystem::path path);
+
+  std::int64_t get_size() const { return size_; }
+  /// Appends `size` bytes to `output`. It also throws if the file has fewer.
+  void read_range(std::int64_t offset, std::int64_t size, std::string& output) const;
+  /// Returns whether the file has been written to since it was opened.
+  bool has_changed() const { return query_version() != version_; }
+
+  /// Returns HashedFile::piece_hashes. Those of a large file are cached below $XDG_CACHE_HOME until its status changes,
+  /// so that a repeated import does not read it again.
+  std::string hash_pieces(const ProgressCallback& on_progress) const;
+  /// In hexadecimal.
+  std::string compute_sha256(const ProgressCallback& on_progress) const;
+
+  struct Comparison {
+    std::int64_t matching_count = 0;
+    bool has_mismatch = false;
+  };
+  /// Compares the pieces that lie wholly within the torrent's file `file_index`, which has this file's size.
+  Comparison compare_pieces(const TorrentPieces& pieces, int file_index, const ProgressCallback& on_progress) const;
+
+ private:
+  /// Returns the size and the times of the last changes.
+  std::string query_version() const;
+
+  std::filesystem::path path_;
+  FileDescriptor descriptor_;
+  std::string version_ = query_version();
+  std::int64_t size_ = 0;
+  /// The device and the inode.
+  std::string identity_;
+  /// A further change could have the same timestamp.
+  bool has_recent_change_ = false;
+};
+
+}  // namespace playhead

@@ -1,0 +1,1 @@
+playhead_add_library(import playhead_indexing LibXml2::LibXml2)

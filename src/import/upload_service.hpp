@@ -1,0 +1,85 @@
+#pragma once
+
+#include "core/lru_cache.hpp"
+#include "import/film_layout.hpp"
+#include "library/film_transfer.hpp"
+#include "swarm/upload_torrent.hpp"
+
+namespace playhead {
+
+struct NewUpload {
+  /// See PlannedFilm.
+  std::string name;
+  std::vector<HashedFile> files;
+  /// The name and the content of each .nfo file. A later one takes precedence.
+  std::vector<std::pair<std::string, std::string>> nfo_files;
+};
+
+struct CreatedUpload {
+  FilmId film_id;
+  /// False if the catalogue has a film that was uploaded with the same video, under any name.
+  bool is_new = false;
+  /// One for each .nfo file that has been ignored.
+  std::vector<std::string> warnings;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CreatedUpload, film_id, is_new, warnings)
+
+struct UploadState {
+  std::shared_ptr<const FilmRecord> record;
+  std::shared_ptr<const FilmLayout> layout;
+  SourceStatus source;
+  /// What the library lacks and has space for.
+  std::vector<UploadPart> parts;
+
+  /// The film plays, all its copies are durable, and the catalogue records that.
+  bool is_kept() const {
+    return record->state == FilmState::ready && record->was_kept && source.state == SourceState::kept;
+  }
+};
+
+/// Puts bytes that an operator sends into the library, and reads them back. Any host serves any request.
+///
+/// An uploaded film gets a torrent, and its choice of files before it is indexed. So the library gives it space at
+/// once, its bytes go straight into its copies, and indexing reads them from there. See journal/uploads.md.
+class UploadService {
+ public:
+  /// New films get `profile`.
+  UploadService(EventLoop& loop, Catalogue& catalogue, FilmTransfer& transfer, ProfileId profile)
+      : loop_(loop), catalogue_(catalogue), transfer_(transfer), profile_(std::move(profile)) {}
+
+  /// Adds the film to the catalogue, unless that has it.
+  Task<CreatedUpload> create_upload(NewUpload upload);
+  /// Returns the films that came from a torrent, and whose video has `size` bytes.
+  Task<std::vector<FilmId>> find_torrent_films(std::int64_t size);
+  /// Makes the library keep the film, and returns what it lacks. Throws the failure of a film that cannot be indexed,
+  /// after removing it if it is an upload that has never played. Throws ErrorCode::disk_full if it does not fit.
+  Task<UploadState> resume_upload(std::shared_ptr<const FilmRecord> film);
+  /// Returns once the part is durable. Throws like FilmLayout::extract_chunks().
+  Task<> write_part(std::shared_ptr<const FilmRecord> film, UploadPart part, PartScope scope, std::string_view body);
+
+  /// For a film whose files are undecided, it is the layout that resume_upload() would choose. Throws
+  /// ErrorCode::conflict while a magnet link lacks its metadata.
+  Task<std::shared_ptr<const FilmLayout>> load_layout(std::shared_ptr<const FilmRecord> film);
+  /// Returns the indexes of the torrent's files of which reachable hosts have every byte.
+  Task<std::set<int>> list_stored_files(std::shared_ptr<const FilmRecord> film);
+  /// Reads from the library alone. Throws ErrorCode::not_found or ErrorCode::range_not_satisfiable.
+  Task<Bytes> read_extent(std::shared_ptr<const FilmRecord> film, FileExtent extent);
+
+ private:
+  /// Returns the film's torrent with its metainfo, and with the files that the film has or would get.
+  Task<std::pair<TorrentDescription, SourceChoice>> load_source(std::shared_ptr<const FilmRecord> film);
+  Task<std::int64_t> load_video_size(std::shared_ptr<const FilmRecord> film);
+
+  EventLoop& loop_;
+  Catalogue& catalogue_;
+  FilmTransfer& transfer_;
+  ProfileId profile_;
+  Semaphore creation_mutex_{loop_, 1};
+  /// Parsing a torrent takes longer than verifying a part.
+  LruCache<CopyKey, std::shared_ptr<const FilmLayout>> layouts_{16};
+  /// For the films whose record does not state it; 0 if the torrent does not either. It is valid for that record.
+  std::map<FilmId, std::pair<std::weak_ptr<const FilmRecord>, Future<std::int64_t>>> video_sizes_;
+  Semaphore torrent_readers_{loop_, 8};
+};
+
+}  // namespace playhead

@@ -1,0 +1,69 @@
+#include "swarm/upload_torrent.hpp"
+
+#include <filesystem>
+
+#include <libtorrent/hasher.hpp>
+
+#include "core/error.hpp"
+#include "core/hash.hpp"
+#include "swarm/libtorrent/bencoding.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr std::size_t digest_size = 16;
+
+lt::entry make_file_entry(const std::filesystem::path& path, std::int64_t size) {
+  lt::entry file;
+  file["length"] = size;
+  file["path"] = lt::entry::list_type();
+  for (const std::filesystem::path& component : path) {
+    file["path"].list().emplace_back(component.string());
+  }
+  return file;
+}
+
+}  // namespace
+
+std::string hash_upload_piece(std::string_view piece) {
+  lt::hasher hasher(piece);
+  if (const std::string padding(upload_piece_size - piece.size(), 0); !padding.empty()) {
+    hasher.update(padding);
+  }
+  return hasher.final().to_string();
+}
+
+Bytes make_upload_metainfo(const std::string& name, const std::vector<HashedFile>& files) {
+  lt::entry::list_type entries;
+  std::string pieces;
+  for (const HashedFile& file : files) {
+    const std::int64_t piece_count = file.size > 0 ? (file.size - 1) / upload_piece_size + 1 : 0;
+    if (piece_count == 0 || file.piece_hashes.size() != piece_count * piece_hash_size) {
+      throw Error(
+          ErrorCode::bad_request,
+          fmt::format("file '{:.200}' has size {} and {} bytes of piece_hashes; it must not be empty, and needs "
+                      "{} bytes for each {}",
+                      file.path, file.size, file.piece_hashes.size(), piece_hash_size, upload_piece_size));
+    }
+    pieces += file.piece_hashes;
+    entries.push_back(make_file_entry(file.path, file.size));
+    if (const std::int64_t padding_size = piece_count * upload_piece_size - file.size; padding_size > 0) {
+      entries.push_back(make_file_entry(fmt::format(".pad/{}", padding_size), padding_size));
+      entries.back()["attr"] = "p";
+    }
+  }
+  lt::entry root;
+  lt::entry& info = root["info"];
+  info["files"] = std::move(entries);
+  info["name"] = name;
+  info["piece length"] = upload_piece_size;
+  info["pieces"] = std::move(pieces);
+  info["private"] = 1;
+  return Bytes(bencode(root));
+}
+
+std::string compute_upload_digest(const HashedFile& video) {
+  return encode_hex(compute_sha256(fmt::format("{}:{}", video.size, video.piece_hashes)).substr(0, digest_size));
+}
+
+}  // namespace playhead

@@ -1,0 +1,161 @@
+"""`playhead backup` and `playhead restore`."""
+
+import hashlib
+import os
+import subprocess
+from contextlib import closing
+
+import libtorrent
+import pytest
+
+from harness import make_synthetic_film, wait_until
+from harness.commands import get_output, run_on_host
+from harness.disk_faults import flip_bit, get_source, list_chunk_files, wait_for_state
+from harness.local_films import list_films, make_command, read_film_files, vary_film, write_tree
+from harness.relay import MeteredRelay
+from harness.releases import seed_release
+
+SUBTITLES = b"1\n00:00:01,000 --> 00:00:02,000\nHello\n"
+PNG = b"\x89PNG\r\n\x1a\n" + bytes(100)
+
+
+@pytest.fixture(autouse=True)
+def isolate_hash_cache(monkeypatch, tmp_path):
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+
+
+@pytest.fixture(scope="module")
+def film(tmp_path_factory):
+    return make_synthetic_film(tmp_path_factory.mktemp("video") / "Film.mkv", duration_s=20, size_bytes=1_500_000)
+
+
+def add_file(host, path):
+    return get_output(run_on_host(host, "add", path)).strip()
+
+
+def read_film_directory(backup):
+    return {path: path.read_bytes() for path in (backup / "films").rglob("*") if path.is_file()}
+
+
+def check_sums(backup):
+    subprocess.run(["sha256sum", "--check", "--quiet", "--strict", "SHA256SUMS"], cwd=backup, check=True)
+
+
+def get_status_code(host, token):
+    return host.send_request("GET", "/v1/films", None, headers={"Authorization": f"Bearer {token}"}).status_code
+
+
+def test_a_restore_rebuilds_a_fleet_that_has_lost_its_hosts_etcd_and_swarms(environment, film, tmp_path):
+    cluster = environment.start_cluster(2)
+    host, backup, video = cluster.hosts[0], tmp_path / "backup", film.path.read_bytes()
+    # Each file shares pieces with its neighbours, of which the library keeps only some.
+    pack = {f"Show.S01E0{number}.mkv": vary_film(video, number) for number in (1, 2)} | {"Show.S01E01.srt": SUBTITLES}
+    with seed_release(environment, "Show.S01", pack | {"A.txt": b"a" * 999, "z.txt": b"z" * 999}) as release:
+        get_output(run_on_host(host, "add", release.torrent_path, "--wait"))
+        for episode in list_films(host).values():
+            wait_for_state(host, episode["film_id"], "kept")
+    upload_id = add_file(host, film.path)
+    write_tree(tmp_path, {"poster.png": PNG, "Removed.mkv": vary_film(video, 3)})
+    get_output(run_on_host(host, "edit", upload_id, "--synopsis", "Plot", "--poster", tmp_path / "poster.png"))
+    get_output(run_on_host(host, "remove", add_file(host, tmp_path / "Removed.mkv")))
+    revoked_token, other_token = (host.make_token("viewer", "--member", name) for name in ("bob", "ada"))
+    host.call_api("POST", "/v1/revocations", json={"member": "bob"})
+    revocations = host.call_api("GET", "/v1/revocations")
+    files = {title: read_film_files(host, listed["film_id"]) for title, listed in list_films(host).items()}
+
+    assert get_output(run_on_host(host, "backup", backup)).startswith("3 films are backed up")
+    check_sums(backup)
+    assert sorted(read_film_directory(backup).values()) == sorted([*pack.values(), video, PNG])
+    environment.close()
+    host = environment.start_cluster(2).hosts[0]
+    assert get_status_code(host, revoked_token) == 200
+    refusal = run_on_host(host, "backup", backup)
+    assert refusal.returncode == 1 and "playhead restore" in refusal.stderr
+
+    assert get_output(run_on_host(host, "restore", backup)).startswith("3 films are kept")
+    assert (get_status_code(host, revoked_token), get_status_code(host, other_token)) == (401, 200)
+    assert host.call_api("GET", "/v1/revocations") == revocations
+    films = list_films(host)
+    assert {title: read_film_files(host, listed["film_id"]) for title, listed in films.items()} == files
+    for listed in films.values():
+        assert (listed["source"]["state"], listed["source"]["copy_count"]) == ("kept", 2)
+        assert host.open_viewing(listed["film_id"], 10).fetch_segment(5) == film.compute_reference("360p", 5)
+    assert films["Film"]["synopsis"] == "Plot" and host.send_request("GET", films["Film"]["poster_url"]).content == PNG
+    assert "0.0 MB sent" in get_output(run_on_host(host, "restore", backup))
+    assert "0.0 MB copied" in get_output(run_on_host(host, "backup", backup))
+
+
+def test_an_interrupted_backup_leaves_the_previous_one_intact(environment, host, film, synthetic_film, tmp_path):
+    backup, film_id = tmp_path / "backup", add_file(host, film.path)
+    get_output(run_on_host(host, "backup", backup))
+    previous_files = read_film_directory(backup)
+    add_file(host, synthetic_film.path)
+    with closing(MeteredRelay(host.address, 10_000_000)) as relay:
+        command = environment.start_process(make_command(host, relay.url, tmp_path / "backup.log", "backup", backup))
+        wait_until(relay.is_paused, "a part of the backup")
+        assert "another backup" in run_on_host(host, "backup", backup).stderr
+        command.kill()
+
+    assert read_film_directory(backup) == previous_files
+    check_sums(backup)
+    other_host = environment.start_host()
+    result = run_on_host(other_host, "restore", backup)
+    assert result.returncode == 1 and "the backup has only its torrent" in result.stderr
+    assert get_source(other_host, film_id)["state"] == "kept"
+    assert "30.0 MB copied" in get_output(run_on_host(host, "backup", backup))
+    assert not list((backup / "partial").iterdir())
+    assert get_output(run_on_host(other_host, "restore", backup)).startswith("2 films are kept")
+
+
+def test_a_damaged_file_is_not_restored_and_is_copied_again(environment, host, film, tmp_path):
+    backup = tmp_path / "backup"
+    add_file(host, film.path)
+    get_output(run_on_host(host, "backup", backup))
+    (path,) = read_film_directory(backup)
+    status = path.stat()
+    flip_bit(path, 1000)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+    other_host = environment.start_host()
+    result = run_on_host(other_host, "restore", backup)
+    assert result.returncode == 1 and f"{path} is damaged" in result.stderr and not list_chunk_files([other_host])
+    assert f"{path} is damaged" in run_on_host(host, "backup", backup, "--verify").stderr
+    assert path.read_bytes() == film.path.read_bytes()
+
+
+def test_names_from_a_torrent_stay_inside_the_backup(host, film, tmp_path):
+    video = film.path.read_bytes()
+    contents = {"../../a\n.mkv": video, "../../a\n.srt": SUBTITLES, "../../A\n.SRT": SUBTITLES * 2}
+    data = b"".join(contents.values())
+    info = {
+        "name": "../..",
+        "piece length": 1 << 18,
+        "pieces": b"".join(
+            hashlib.sha1(data[start : start + (1 << 18)]).digest() for start in range(0, len(data), 1 << 18)
+        ),
+        "files": [{"path": path.split("/"), "length": len(content)} for path, content in contents.items()],
+    }
+    local = write_tree(tmp_path / "local", {"v.mkv": video, "v.srt": SUBTITLES, "v.de.srt": SUBTITLES * 2})
+    (tmp_path / "odd.torrent").write_bytes(libtorrent.bencode({"info": info}))
+    film_id = host.post_torrent(tmp_path / "odd.torrent")
+    assert add_file(host, local) == film_id
+    get_output(run_on_host(host, "rename", film_id, "../../../title"))
+    parent = tmp_path / "a" / "b" / "c"
+    parent.mkdir(parents=True)
+
+    get_output(run_on_host(host, "backup", parent / "backup"))
+
+    files = read_film_directory(parent / "backup")
+    assert sorted(files.values()) == sorted(contents.values())
+    assert len({str(path).lower() for path in files}) == 3 and len({path.parent for path in files}) == 1
+    assert [path for path in (tmp_path / "a").rglob("*") if parent not in path.parents] == [parent.parent, parent]
+    assert os.listdir(parent) == ["backup"]
+    check_sums(parent / "backup")
+
+
+def test_a_directory_with_other_files_is_no_backup(host, tmp_path):
+    directory = write_tree(tmp_path / "home", {"partial/thesis.txt": b"text"})
+    for command in ("backup", "restore"):
+        result = run_on_host(host, command, directory)
+        assert result.returncode == 2 and "is no backup" in result.stderr
+    assert [path.name for path in directory.rglob("*")] == ["partial", "thesis.txt"]
