@@ -68,7 +68,7 @@ class BackupWriter {
     // It may hold passkeys and members' names.
     result.file = open_file(result.path, O_WRONLY | O_CREAT, 0600);
     for (std::optional<std::string> after = ""; after;) {
-      const Json page = client_.call_api({.target = target + encode_url_component(*after)});
+      const Json page = client_.call_api({.target = after->empty() ? target : fmt::format("{}&after={}", target, encode_url_component(*after))});
       for (const Json& entry : page.at("entries")) {
         result.keys.insert(entry.at(key_name).get<std::string>());
         write_all(result.file.get(), dump_json(entry) + "\n");
@@ -105,14 +105,14 @@ class BackupWriter {
                               "restore` first, or back up to another directory",
                               description));
     };
-    const Export revocations = export_entries("/v1/revocation-state?after=", "key");
+    const Export revocations = export_entries("/v1/revocation-state?", "key");
     find_missing_entries(BackupDirectory::revocations_name, revocations, "key", [&](const Json& entry) {
       if (entry.at("key").get<std::string>().starts_with(Revocation::make_member_key(""))) {
         refuse_fleet(fmt::format("a revocation of the member {}", dump_json(entry.at("member"))));
       }
     });
-    const Export members = export_entries("/v1/member-state?after=", "key");
-    const Export catalogue = export_entries("/v1/catalogue?skip_failures=true&after=", "film");
+    const Export members = export_entries("/v1/member-state?", "key");
+    const Export catalogue = export_entries("/v1/catalogue?skip_failures=true", "film");
     find_missing_entries(BackupDirectory::catalogue_name, catalogue, "film", [&](const Json& entry) {
       const std::string film = entry.at("film");
       if (catalogue.failures.find(film) != std::string::npos) {
