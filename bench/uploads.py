@@ -168,7 +168,9 @@ def measure_viewers(environment: Environment, options: argparse.Namespace) -> No
     cluster, path = start_fleet(environment), write_large_film(environment.directory, options.size_gb)
     film_ids = []
     for seed in range(options.viewer_count):
-        film = make_synthetic_film(path.with_name("Viewed.mkv"), duration_s=VIEWED_DURATION_S, size_bytes=10**9, seed=seed)
+        film = make_synthetic_film(
+            path.with_name("Viewed.mkv"), duration_s=VIEWED_DURATION_S, size_bytes=10**9, seed=seed
+        )
         film_ids.append(get_output(run_on_host(cluster.hosts[0], "add", film.path)).strip())
     phase, waits, rates = ["warm-up"], defaultdict[str, list[float]](list), []
     viewers = [
@@ -205,7 +207,15 @@ def write_odd_tree(directory: Path) -> tuple[int, int]:
     template = make_synthetic_film(directory / "template.mkv", duration_s=10, size_bytes=600_000).path
     video, subtitles = template.read_bytes(), b"1\n00:00:01,000 --> 00:00:02,000\nHello\n"
     template.unlink()
-    stems = ["Film.{}.1999.1080p.x264-GRP", "-{} (2001)", "a\n{}", "Am\udce9lie {}", "映画 {}", "$(x) '{}\"", "é" * 120 + "{}"]
+    stems = [
+        "Film.{}.1999.1080p.x264-GRP",
+        "-{} (2001)",
+        "a\n{}",
+        "Am\udce9lie {}",
+        "映画 {}",
+        "$(x) '{}\"",
+        "é" * 120 + "{}",
+    ]
     for number in range(1000):
         path = directory / f"d {number % 7}" / f"{number % 3}" / (stems[number // 2 % len(stems)].format(number // 2))
         if number < 200:

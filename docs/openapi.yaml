@@ -364,6 +364,8 @@ paths:
                 required: [film_id, title, is_kept, source, files, parts]
                 properties:
                   is_kept: {type: boolean, description: "The film plays, and all its copies are durable."}
+                  server_url: {type: string, description: This host's public URL.}
+                  owner_url: {type: string, description: "That of the host to which any other forwards the parts."}
                   source: {type: object, description: As in a film's description.}
                   files: {type: array, items: {type: object, required: [file_index, path, size]}}
                   parts:

@@ -42,19 +42,19 @@ Json ApiCommand::call_api(HttpRequest request, Duration timeout) const {
   return parse_body(server_url_, send_request(std::move(request), timeout));
 }
 
-HttpResponse ApiCommand::send_request(HttpRequest request, Duration timeout) const {
+HttpResponse ApiCommand::send_request(HttpRequest request, Duration timeout, const std::string& server_url) {
   const char* token = std::getenv("PLAYHEAD_TOKEN");
   if (!token) {
     throw Error(ErrorCode::unauthorized, "PLAYHEAD_TOKEN is not set; `playhead token --role admin` prints a token");
   }
-  request.target.insert(0, server_url_, 0, server_url_.find_last_not_of('/') + 1);
+  request.target.insert(0, server_url);
   request.headers["Authorization"] = fmt::format("Bearer {}", token);
   request.headers.emplace("Content-Type", "application/json");
 
   thread_local Connection connection;
   HttpResponse response = run_until_complete(connection.loop, connection.http.send(std::move(request), timeout));
   if (response.status / 100 != 2) {
-    throw Error::from_json(parse_body(server_url_, response));
+    throw Error::from_json(parse_body(server_url, response));
   }
   return response;
 }

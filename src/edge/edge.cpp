@@ -199,7 +199,7 @@ struct Edge::Parts {
                        std::bind_front(&StatusApi::report_health, &status_api)};
   RetirementApi retirement_api{rpc,          host.membership,  host.segments,      host.library,
                                host.members, host.begin_drain, host.describe_roles};
-  ImportPacer import_pacer{host.loop, viewings, host.options.hold_timeout};
+  ImportPacer import_pacer{host.loop, viewings, host.options};
   MemberRoutes member_routes{
       {film_context, host.secrets, host.revocations, host.members, access, progress, viewing_api, file_api}};
   Router router{access, list_routes()};

@@ -14,6 +14,8 @@ struct EdgeOptions {
   /// it on to hide the latency of slow disks or distant hosts, with a larger cache. See journal/proxy-cpu.md.
   std::int64_t prefetch_segment_count = 0;
   std::int64_t max_torrent_bytes = 10'000'000;
+  /// 80% of a link of 1 Gbit/s.
+  std::int64_t transfer_bytes_per_second = 100'000'000;
   std::int64_t max_viewings_per_token = 10'000;
   /// 0 is no limit, because only a club's own rules can say what a household may do.
   std::int64_t max_streams_per_member = 0;

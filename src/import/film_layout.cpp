@@ -134,8 +134,8 @@ std::vector<FileExtent> FilmLayout::list_body_extents(const UploadPart& part, Pa
   return extents;
 }
 
-std::vector<Bytes> FilmLayout::extract_chunks(const UploadPart& part, PartScope scope, std::string_view body) const {
-  const Body received(list_body_extents(part, scope), body);
+std::vector<Bytes> FilmLayout::extract_chunks(const UploadPart& part, PartScope scope, const Bytes& body) const {
+  const Body received(list_body_extents(part, scope), body.view());
   for (const PieceRange pieces : find_pieces(part)) {
     for (PieceIndex piece = pieces.begin; piece < pieces.end; ++piece) {
       const std::vector<FileExtent> extents = pieces_.list_extents({piece, piece + 1});
@@ -152,8 +152,13 @@ std::vector<Bytes> FilmLayout::extract_chunks(const UploadPart& part, PartScope 
   }
   std::vector<Bytes> chunks;
   for (SegmentIndex chunk = part.chunks.begin; chunk < part.chunks.end; ++chunk) {
+    const std::vector<FileExtent> extents = list_extents(part.stored_file, {chunk, chunk + 1});
+    if (extents.size() == 1) {
+      chunks.push_back(body.slice(received.find_content(extents.front()).data() - body.data(), extents.front().size));
+      continue;
+    }
     std::string content;
-    for (const FileExtent& extent : list_extents(part.stored_file, {chunk, chunk + 1})) {
+    for (const FileExtent& extent : extents) {
       content += received.find_content(extent);
     }
     chunks.emplace_back(std::move(content));

@@ -44,7 +44,7 @@ class FilmLayout {
   std::vector<FileExtent> list_body_extents(const UploadPart& part, PartScope scope) const;
   /// Verifies `body`, and returns the content of each chunk of `part`. Throws ErrorCode::bad_request for a wrong size,
   /// ErrorCode::source_damaged for wrong content, and ErrorCode::conflict if the torrent lacks a hash.
-  std::vector<Bytes> extract_chunks(const UploadPart& part, PartScope scope, std::string_view body) const;
+  std::vector<Bytes> extract_chunks(const UploadPart& part, PartScope scope, const Bytes& body) const;
 
  private:
   std::vector<FileExtent> list_extents(std::size_t stored_file, SegmentRange chunks) const;

@@ -206,8 +206,7 @@ Task<UploadState> UploadService::resume_upload(std::shared_ptr<const FilmRecord>
       layout->list_parts(demand.status.state == SourceState::kept ? CopyChunks() : demand.missing_chunks)};
 }
 
-Task<> UploadService::write_part(std::shared_ptr<const FilmRecord> film, UploadPart part, PartScope scope,
-                                 std::string_view body) {
+Task<> UploadService::write_part(std::shared_ptr<const FilmRecord> film, UploadPart part, PartScope scope, Bytes body) {
   const std::shared_ptr<const FilmLayout> layout = co_await load_layout(film);
   const SourceFile& file = layout->get_stored_files().at(part.stored_file);
   const std::vector<ChecksummedBytes> chunks = co_await run_blocking(loop_, [&] {

@@ -55,7 +55,7 @@ class UploadService {
   /// after removing it if it is an upload that has never played. Throws ErrorCode::disk_full if it does not fit.
   Task<UploadState> resume_upload(std::shared_ptr<const FilmRecord> film);
   /// Returns once the part is durable. Throws like FilmLayout::extract_chunks().
-  Task<> write_part(std::shared_ptr<const FilmRecord> film, UploadPart part, PartScope scope, std::string_view body);
+  Task<> write_part(std::shared_ptr<const FilmRecord> film, UploadPart part, PartScope scope, Bytes body);
 
   /// For a film whose files are undecided, it is the layout that resume_upload() would choose. Throws
   /// ErrorCode::conflict while a magnet link lacks its metadata.

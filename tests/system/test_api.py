@@ -10,7 +10,8 @@ import libtorrent
 import pytest
 import yaml
 
-from harness import get_error_code, get_json, make_synthetic_film, send_request, wait_until
+from harness import get_error_code, get_json, make_synthetic_film, send_request
+from harness.commands import get_output, run_on_host
 from harness.seeders import write_torrent
 
 SPECIFICATION = yaml.safe_load((Path(__file__).parents[2] / "docs/openapi.yaml").read_text())
@@ -103,7 +104,7 @@ def test_operation_conforms_to_the_specification(host, synthetic_film, swarm, fi
             "/v1/catalogue": {"json": host.call_api("GET", "/v1/catalogue")["entries"][0]},
         }.get(path, {})
     if path.endswith(("/{chunk}", "/{file_index}")):
-        wait_until(lambda: host.call_api("POST", f"/v1/films/{film_id}/upload")["is_kept"], "the film to be kept")
+        assert get_output(run_on_host(host, "add", synthetic_film.path)).strip() == film_id
         options |= {"data": synthetic_film.path.read_bytes()[: 8 << 20]} if method == "put" else {}
     if (method, path) == ("put", "/v1/films/{film_id}/poster"):
         other_id = host.call_api("POST", "/v1/films", json={"magnet": "magnet:?xt=urn:btih:" + "cd" * 20})["film_id"]

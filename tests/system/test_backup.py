@@ -41,6 +41,10 @@ def check_sums(backup):
     subprocess.run(["sha256sum", "--check", "--quiet", "--strict", "SHA256SUMS"], cwd=backup, check=True)
 
 
+def call_as_member(host, token, method, path, **options):
+    return host.call_api(method, path, headers={"Authorization": f"Bearer {token}"}, **options)
+
+
 def get_status_code(host, token):
     return host.send_request("GET", "/v1/films", None, headers={"Authorization": f"Bearer {token}"}).status_code
 
@@ -60,7 +64,11 @@ def test_a_restore_rebuilds_a_fleet_that_has_lost_its_hosts_etcd_and_swarms(envi
     get_output(run_on_host(host, "remove", add_file(host, tmp_path / "Removed.mkv")))
     revoked_token, other_token = (host.make_token("viewer", "--member", name) for name in ("bob", "ada"))
     host.call_api("POST", "/v1/revocations", json={"member": "bob"})
-    revocations = host.call_api("GET", "/v1/revocations")
+    call_as_member(host, other_token, "PUT", f"/v1/me/films/{upload_id}", json={"position_s": 12})
+    for name in ("Kodi", "Lost"):
+        device = call_as_member(host, other_token, "POST", "/v1/me/devices", json={"name": name})
+    call_as_member(host, other_token, "DELETE", f"/v1/me/devices/{device['device_id']}")
+    revocations = host.call_api("GET", "/v1/revocation-state")
     files = {title: read_film_files(host, listed["film_id"]) for title, listed in list_films(host).items()}
 
     assert get_output(run_on_host(host, "backup", backup)).startswith("3 films are backed up")
@@ -74,7 +82,11 @@ def test_a_restore_rebuilds_a_fleet_that_has_lost_its_hosts_etcd_and_swarms(envi
 
     assert get_output(run_on_host(host, "restore", backup)).startswith("3 films are kept")
     assert (get_status_code(host, revoked_token), get_status_code(host, other_token)) == (401, 200)
-    assert host.call_api("GET", "/v1/revocations") == revocations
+    assert host.call_api("GET", "/v1/revocation-state") == revocations and len(revocations["entries"]) == 2
+    assert [entry["name"] for entry in call_as_member(host, other_token, "GET", "/v1/me/devices")["devices"]] == [
+        "Kodi"
+    ]
+    assert call_as_member(host, other_token, "GET", f"/v1/me/films/{upload_id}")["position_s"] == 12
     films = list_films(host)
     assert {title: read_film_files(host, listed["film_id"]) for title, listed in films.items()} == files
     for listed in films.values():

@@ -114,7 +114,9 @@ def test_each_file_of_an_odd_tree_is_added_or_skipped_with_a_reason(host, video,
 def test_a_renamed_or_moved_film_is_not_added_again(host, video, tmp_path):
     first = write_tree(tmp_path / "first", {"Film.1999.mkv": video, "Film.1999.srt": SUBTITLES})
     film_id = add_paths(host, first)["Film.1999.mkv"]["film_id"]
-    second = write_tree(tmp_path / "second", {"Other.mkv": video, "Other.de.srt": SUBTITLES * 2})
+    second = write_tree(
+        tmp_path / "second", {"Other.mkv": video, "Other.de.srt": SUBTITLES.replace(b"Hello", b"Hallo")}
+    )
 
     outcomes = add_paths(host, second)
 
@@ -214,6 +216,15 @@ def test_a_file_that_cannot_be_verified_against_a_torrent_becomes_a_film_of_its_
     result = run_on_host(host, "add", write_tree(tmp_path / "Alone", {"Film.mkv": video}))
     assert get_output(result).strip() != torrent_id and ".txt is needed" in result.stderr
     assert not list_chunk_files([host], torrent_id)
+
+
+def test_a_file_that_differs_only_in_a_shared_piece_is_not_taken_for_a_kept_film(host, video, tmp_path):
+    directory = write_tree(tmp_path / "Release", {"A.txt": b"a", "Film.mkv": vary_film(video, 1), "z.txt": b"zz"})
+    torrent_id = host.post_torrent(write_torrent(directory, piece_size=1 << 16))
+    assert add_paths(host, directory)["Film.mkv"]["film_id"] == torrent_id
+    edited = vary_film(video, 2)
+    outcome = add_paths(host, write_tree(tmp_path / "Edited", {"Film.mkv": edited}))["Film.mkv"]
+    assert outcome["outcome"] == "added" and read_film_files(host, outcome["film_id"]) == {"Film.mkv": edited}
 
 
 def test_several_torrents_and_urls_are_added_although_one_is_refused(host, video, tmp_path):

@@ -23,7 +23,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::int64_t read_size = 8 << 20;
+constexpr std::int64_t read_size = FleetClient::read_size;
 /// Their product bounds the memory. One film is verified while the other is read.
 constexpr std::size_t concurrent_film_count = 2;
 constexpr std::size_t concurrent_read_count = 4;
@@ -68,7 +68,8 @@ class BackupWriter {
     // It may hold passkeys and members' names.
     result.file = open_file(result.path, O_WRONLY | O_CREAT, 0600);
     for (std::optional<std::string> after = ""; after;) {
-      const Json page = client_.call_api({.target = after->empty() ? target : fmt::format("{}&after={}", target, encode_url_component(*after))});
+      const Json page = client_.call_api(
+          {.target = after->empty() ? target : fmt::format("{}&after={}", target, encode_url_component(*after))});
       for (const Json& entry : page.at("entries")) {
         result.keys.insert(entry.at(key_name).get<std::string>());
         write_all(result.file.get(), dump_json(entry) + "\n");
@@ -225,7 +226,7 @@ class BackupWriter {
     const ProgressCallback on_progress = make_progress_callback("copying", path, file.size);
     run_in_parallel((file.size + read_size - 1) / read_size, concurrent_read_count, [&](std::size_t index) {
       const std::int64_t offset = static_cast<std::int64_t>(index) * read_size;
-      const Bytes content = fetch_range(film, {file.index, offset, std::min(read_size, file.size - offset)});
+      const Bytes content = client_.fetch_extent(film, {file.index, offset, std::min(read_size, file.size - offset)});
       const FileDescriptor own_output = open_file(temporary_path, O_WRONLY);
       check_system_call(::lseek(own_output.get(), offset, SEEK_SET), "lseek");
       write_all(own_output.get(), content.view());
@@ -246,19 +247,6 @@ class BackupWriter {
     copied_bytes_ += file.size;
     reporter_.print_message(fmt::format("copied {}", path));
     return {path, file.size, sha256, query_modification_time(directory_.get_path(path))};
-  }
-
-  Bytes fetch_range(const std::string& film, const FileExtent& extent) const {
-    const HttpResponse response =
-        client_.send_request({.target = fmt::format("{}/files/{}?offset={}&size={}", get_film_path(film),
-                                                    extent.file_index, extent.offset, extent.size)});
-    if (std::ssize(response.body) != extent.size ||
-        get_header(response.headers, "playhead-checksum") !=
-            fmt::format("{:016x}", compute_checksum(response.body.view()))) {
-      throw Error(ErrorCode::source_damaged,
-                  fmt::format("the bytes from offset {} were damaged in transit", extent.offset));
-    }
-    return response.body;
   }
 
   void back_up_poster(const FilmRecord& record, BackupManifest& manifest) {

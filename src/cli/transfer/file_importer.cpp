@@ -158,11 +158,21 @@ class FileImporter {
                                                     const std::string& film_id) {
     try {
       const TorrentPieces pieces({client_.send_request({.target = get_film_path(film_id) + "/torrent"}).body});
-      const int file_index = fetch_files(film_id).at(0).at("file_index");
-      const auto comparison =
+      const Json file = fetch_files(film_id).at(0);
+      const int file_index = file.at("file_index");
+      const auto [matching_bytes, has_mismatch] =
           video.compare_pieces(pieces, file_index, make_progress_callback("comparing", get_video(film)));
-      if (comparison.matching_count > 0 && !comparison.has_mismatch) {
-        return complete_film(film, film_id);
+      if (has_mismatch || (matching_bytes.empty() && !file.at("is_stored").get<bool>())) {
+        return std::nullopt;
+      }
+      // The pieces that the video shares with other files can only be compared with the library's bytes.
+      const auto equals_library = [&](ByteRange range) { return is_stored_equally(film_id, file_index, video, range); };
+      const std::vector<ByteRange> unverified = matching_bytes.find_gaps({0, video.get_size()});
+      const bool has_sent = !file.at("is_stored").get<bool>() && upload_film(film, film_id).sent_bytes > 0;
+      if (std::ranges::all_of(unverified, equals_library)) {
+        ImportedFilm imported = complete_film(film, film_id);
+        imported.outcome = has_sent ? Outcome::completed : imported.outcome;
+        return imported;
       }
     } catch (const FleetError&) {
       throw;
@@ -176,6 +186,17 @@ class FileImporter {
     return std::nullopt;
   }
 
+  bool is_stored_equally(const std::string& film_id, int file_index, const LocalFile& local, ByteRange range) const {
+    for (std::int64_t offset = range.begin; offset < range.end; offset += FleetClient::read_size) {
+      std::string content;
+      local.read_range(offset, std::min(FleetClient::read_size, range.end - offset), content);
+      if (client_.fetch_extent(film_id, {file_index, offset, std::ssize(content)}).view() != content) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   Json fetch_files(const std::string& film_id) const {
     return client_.call_api({.target = get_film_path(film_id) + "/files"}).at("files");
   }
@@ -185,7 +206,13 @@ class FileImporter {
     const Json files = film.files.size() > 1 ? fetch_files(film_id) : Json::array();
     for (const PlannedFile& planned : film.files | std::views::drop(1)) {
       const ReleaseFile& local = scanned_.files.at(planned.index);
-      if (std::ranges::none_of(files, [&local](const Json& file) { return file.at("size") == local.size; })) {
+      // A repeated import does not read all of a large audio file back.
+      const ByteRange range{0, std::min(local.size, FleetClient::read_size)};
+      const auto is_equal = [&](const Json& file) {
+        return file.at("size") == local.size && file.at("is_stored").get<bool>() &&
+               is_stored_equally(film_id, file.at("file_index"), LocalFile(local.path), range);
+      };
+      if (std::ranges::none_of(files, is_equal)) {
         report_skipped_file(
             local.path, fmt::format("film {} has been added without it; remove that film and add it again", film_id),
             EXIT_SUCCESS);

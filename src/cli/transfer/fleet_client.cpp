@@ -3,14 +3,16 @@
 #include "cli/transfer/local_file.hpp"
 #include "cli/transfer/parallel.hpp"
 #include "core/format_bytes.hpp"
+#include "core/hash.hpp"
 #include "core/scope_exit.hpp"
 
 namespace playhead {
 namespace {
 
 constexpr double default_timeout_s = 300;
-/// A part takes this long on a link of 2 Mbit/s that all transfers share.
-constexpr Duration transfer_timeout = 5min;
+/// A part takes this long on a link of 1 Mbit/s that all transfers share.
+constexpr Duration maximum_transfer_timeout = 10min;
+constexpr Duration probe_timeout = 3s;
 constexpr Duration minimum_poll_interval = 20ms;
 constexpr Duration maximum_poll_interval = 1s;
 /// A host that has just started, or has just freed space, needs a moment to offer it.
@@ -85,7 +87,7 @@ class FleetClient::Upload {
     const std::string reason = state.at("source").at("reason");
     const std::vector<Part> parts = select_parts(state);
     if (!parts.empty() && sent_bytes_ <= maximum_repetition_count * (size + parts.front().get_size())) {
-      send_parts(parts);
+      send_parts(parts, client_.choose_server(state));
     } else if (!missing_path_.empty() &&
                get_time() > progress_time_.load() + std::min(client_.timeout_, missing_file_timeout)) {
       throw make_missing_file_error();
@@ -132,7 +134,7 @@ class FleetClient::Upload {
     return parts;
   }
 
-  void send_parts(const std::vector<Part>& parts) {
+  void send_parts(const std::vector<Part>& parts, const std::string& server_url) {
     std::int64_t total_size = 0;
     std::ranges::for_each(parts, [&total_size](const Part& part) { total_size += part.get_size(); });
     const std::int64_t earlier_bytes = sent_bytes_;
@@ -144,7 +146,7 @@ class FleetClient::Upload {
       for (const FileExtent& extent : parts[index].extents) {
         LocalFile(paths_.at(extent.file_index).value()).read_range(extent.offset, extent.size, request.body);
       }
-      client_.command_.send_request(std::move(request), transfer_timeout);
+      client_.send_part(std::move(request), server_url);
       progress_time_ = get_time();
       client_.reporter_.report_progress("sending " + title_, (sent_bytes_ += parts[index].get_size()) - earlier_bytes,
                                         total_size);
@@ -198,14 +200,63 @@ void FleetClient::tolerate_error(const Error& error, TimePoint deadline) const {
 HttpResponse FleetClient::send_request(const HttpRequest& request) const {
   for (const TimePoint start_time = get_time();; wait_before_polling(start_time)) {
     try {
-      return command_.send_request(request, transfer_timeout);
+      return command_.send_request(request, transfer_timeout_);
     } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::timeout) {
+        transfer_timeout_ = std::min(2 * transfer_timeout_.load(), maximum_transfer_timeout);
+      }
       tolerate_error(error, start_time + timeout_);
     }
   }
 }
 
 Json FleetClient::call_api(const HttpRequest& request) const { return Json::parse(send_request(request).body.view()); }
+
+Bytes FleetClient::fetch_extent(const std::string& film, const FileExtent& extent) const {
+  const HttpResponse response =
+      send_request({.target = fmt::format("{}/files/{}?offset={}&size={}", get_film_path(film), extent.file_index,
+                                          extent.offset, extent.size)});
+  if (std::ssize(response.body) != extent.size || get_header(response.headers, "playhead-checksum") !=
+                                                      fmt::format("{:016x}", compute_checksum(response.body.view()))) {
+    throw Error(ErrorCode::source_damaged,
+                fmt::format("the bytes from offset {} were damaged in transit", extent.offset));
+  }
+  return response.body;
+}
+
+std::string FleetClient::choose_server(const Json& state) {
+  const std::string& server_url = command_.get_server_url();
+  const std::string owner_url = state.at("owner_url");
+  // A command that uses another address than the host's public one may rely on a tunnel or a proxy.
+  if (state.at("server_url") != server_url || owner_url == server_url ||
+      owner_url.starts_with("https:") != server_url.starts_with("https:")) {
+    return server_url;
+  }
+  const std::scoped_lock lock(servers_mutex_);
+  if (!server_reachability_.contains(owner_url)) {
+    try {
+      ApiCommand::send_request({.target = "/healthz"}, probe_timeout, owner_url);
+      server_reachability_[owner_url] = true;
+    } catch (const Error&) {
+      server_reachability_[owner_url] = false;
+    }
+  }
+  return server_reachability_.at(owner_url) ? owner_url : server_url;
+}
+
+void FleetClient::send_part(HttpRequest request, const std::string& server_url) {
+  const Duration timeout = transfer_timeout_;
+  try {
+    ApiCommand::send_request(std::move(request), timeout, server_url);
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::timeout) {
+      transfer_timeout_ = std::min(2 * timeout, maximum_transfer_timeout);
+    }
+    const std::scoped_lock lock(servers_mutex_);
+    server_reachability_.erase(server_url);
+    throw;
+  }
+}
 
 UploadResult FleetClient::upload_film(const std::string& film, const UploadSource& source) {
   return Upload(*this, film, source).run();

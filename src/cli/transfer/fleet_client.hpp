@@ -6,6 +6,7 @@
 #include "cli/transfer/progress_reporter.hpp"
 #include "core/error.hpp"
 #include "media/release/release_file.hpp"
+#include "swarm/torrent_pieces.hpp"
 
 namespace playhead {
 
@@ -41,6 +42,7 @@ class FleetClient {
   /// The number of requests with a large body that are in flight, which bounds the memory.
   static constexpr std::size_t transfer_count = 8;
   static constexpr std::size_t concurrent_film_count = 8;
+  static constexpr std::int64_t read_size = 8 << 20;
 
   /// Adds the option --timeout.
   static void add_options(CLI::App& command);
@@ -51,6 +53,8 @@ class FleetClient {
   /// Both repeat the request after a retryable error. They throw FleetError, or the Error with which the host refuses.
   HttpResponse send_request(const HttpRequest& request) const;
   Json call_api(const HttpRequest& request) const;
+  /// Reads at most `read_size` bytes from the library. Throws like send_request(), or ErrorCode::source_damaged.
+  Bytes fetch_extent(const std::string& film, const FileExtent& extent) const;
 
   /// Sends what the library lacks of `film`, and returns once the film is kept. Throws FleetError, MissingFileError,
   /// std::system_error, or the Error with which the host refuses this film.
@@ -61,6 +65,9 @@ class FleetClient {
 
   /// Returns if `error` may pass before `deadline`.
   void tolerate_error(const Error& error, TimePoint deadline) const;
+  /// Returns the URL of the film's owner if that answers, which spares another host the forwarding of every byte.
+  std::string choose_server(const Json& state);
+  void send_part(HttpRequest request, const std::string& server_url);
 
   const ApiCommand& command_;
   ProgressReporter& reporter_;
@@ -68,6 +75,10 @@ class FleetClient {
   std::counting_semaphore<transfer_count> transfers_{transfer_count};
   /// Once one film has not fitted, the others wait less for space.
   std::atomic<bool> is_library_full_ = false;
+  /// It is short enough to notice a host that hangs, and grows on a slow link.
+  mutable std::atomic<Duration> transfer_timeout_{60s};
+  std::mutex servers_mutex_;
+  std::map<std::string, bool> server_reachability_;
   mutable std::atomic<TimePoint> retry_message_time_ = TimePoint();
 };
 

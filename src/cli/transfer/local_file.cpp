@@ -32,13 +32,6 @@ fs::path find_cache_directory() {
   return home == nullptr ? fs::path() : fs::path(home) / ".cache/playhead/piece-hashes";
 }
 
-/// Returns this thread's buffer, empty.
-std::string& get_buffer() {
-  thread_local std::string buffer;
-  buffer.clear();
-  return buffer;
-}
-
 }  // namespace
 
 LocalFile::LocalFile(fs::path path) : path_(std::move(path)), descriptor_(open_file(path_, O_RDONLY | O_NONBLOCK)) {
@@ -56,17 +49,28 @@ std::string LocalFile::query_version() const {
                      status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
 }
 
-void LocalFile::read_range(std::int64_t offset, std::int64_t size, std::string& output) const {
-  output.resize(output.size() + size);
-  while (size > 0) {
-    const std::int64_t count = ::pread(descriptor_.get(), output.data() + output.size() - size, size, offset);
+void LocalFile::read_exactly(std::int64_t offset, std::span<char> output) const {
+  while (!output.empty()) {
+    const std::int64_t count = ::pread(descriptor_.get(), output.data(), output.size(), offset);
     if (count <= 0) {
       throw std::system_error(count < 0 ? errno : ENODATA, std::generic_category(),
                               fmt::format("cannot read {} at offset {}", path_.string(), offset));
     }
     offset += count;
-    size -= count;
+    output = output.subspan(count);
   }
+}
+
+void LocalFile::read_range(std::int64_t offset, std::int64_t size, std::string& output) const {
+  output.resize(output.size() + size);
+  read_exactly(offset, std::span(output).last(size));
+}
+
+std::string_view LocalFile::read_into_buffer(std::int64_t offset, std::int64_t size) const {
+  thread_local std::string buffer;
+  buffer.resize(size);
+  read_exactly(offset, buffer);
+  return buffer;
 }
 
 std::string LocalFile::hash_pieces(const ProgressCallback& on_progress) const {
@@ -83,8 +87,7 @@ std::string LocalFile::hash_pieces(const ProgressCallback& on_progress) const {
   std::string hashes(piece_count * piece_hash_size, 0);
   run_in_parallel(piece_count, get_hashing_thread_count(), [&](std::size_t index) {
     const std::int64_t offset = static_cast<std::int64_t>(index) * upload_piece_size;
-    std::string& piece = get_buffer();
-    read_range(offset, std::min(upload_piece_size, size_ - offset), piece);
+    const std::string_view piece = read_into_buffer(offset, std::min(upload_piece_size, size_ - offset));
     hash_upload_piece(piece).copy(&hashes[index * piece_hash_size], piece_hash_size);
     on_progress(offset);
   });
@@ -102,8 +105,7 @@ std::string LocalFile::compute_sha256(const ProgressCallback& on_progress) const
   const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
   EVP_DigestInit_ex(context.get(), EVP_sha256(), nullptr);
   for (std::int64_t offset = 0; offset < size_; offset += read_size) {
-    std::string& content = get_buffer();
-    read_range(offset, std::min(read_size, size_ - offset), content);
+    const std::string_view content = read_into_buffer(offset, std::min(read_size, size_ - offset));
     EVP_DigestUpdate(context.get(), content.data(), content.size());
     on_progress(offset);
   }
@@ -115,7 +117,8 @@ std::string LocalFile::compute_sha256(const ProgressCallback& on_progress) const
 LocalFile::Comparison LocalFile::compare_pieces(const TorrentPieces& pieces, int file_index,
                                                 const ProgressCallback& on_progress) const {
   const PieceRange range = pieces.find_pieces({file_index, 0, size_});
-  std::atomic<std::int64_t> matching_count = 0;
+  std::mutex mutex;
+  ByteSet matching_bytes;
   std::atomic<bool> has_mismatch = false;
   run_in_parallel(range.size(), get_hashing_thread_count(), [&](std::size_t index) {
     const PieceIndex piece = range.begin + static_cast<std::int64_t>(index);
@@ -123,16 +126,16 @@ LocalFile::Comparison LocalFile::compare_pieces(const TorrentPieces& pieces, int
     if (has_mismatch || extents.size() != 1 || !pieces.has_hash(piece)) {
       return;
     }
-    std::string& content = get_buffer();
-    read_range(extents.front().offset, extents.front().size, content);
-    if (pieces.check_piece(piece, content)) {
-      ++matching_count;
-    } else {
+    const FileExtent& extent = extents.front();
+    if (!pieces.check_piece(piece, read_into_buffer(extent.offset, extent.size))) {
       has_mismatch = true;
+      return;
     }
-    on_progress(extents.front().offset);
+    on_progress(extent.offset);
+    const std::scoped_lock lock(mutex);
+    matching_bytes.insert({extent.offset, extent.offset + extent.size});
   });
-  return {matching_count, has_mismatch};
+  return {matching_bytes, has_mismatch};
 }
 
 }  // namespace playhead

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <span>
 
 #include "core/file.hpp"
 #include "swarm/torrent_pieces.hpp"
@@ -30,13 +31,17 @@ class LocalFile {
   std::string compute_sha256(const ProgressCallback& on_progress) const;
 
   struct Comparison {
-    std::int64_t matching_count = 0;
+    /// The bytes of this file that have passed a hash.
+    ByteSet matching_bytes;
     bool has_mismatch = false;
   };
   /// Compares the pieces that lie wholly within the torrent's file `file_index`, which has this file's size.
   Comparison compare_pieces(const TorrentPieces& pieces, int file_index, const ProgressCallback& on_progress) const;
 
  private:
+  void read_exactly(std::int64_t offset, std::span<char> output) const;
+  /// The result is valid until this thread's next call.
+  std::string_view read_into_buffer(std::int64_t offset, std::int64_t size) const;
   /// Returns the size and the times of the last changes.
   std::string query_version() const;
 

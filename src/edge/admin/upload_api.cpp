@@ -1,5 +1,6 @@
 #include "edge/admin/upload_api.hpp"
 
+#include "coordination/ownership.hpp"
 #include "core/base64.hpp"
 #include "core/hash.hpp"
 #include "import/upload_plan.hpp"
@@ -86,8 +87,8 @@ Json describe_upload(const UploadState& state, PartScope scope) {
 
 class UploadApi {
  public:
-  UploadApi(FilmApiContext& context, FilmTransfer& transfer)
-      : context_(context), service_(context.loop, context.catalogue, transfer, context.local_profile) {}
+  UploadApi(FilmApiContext& context, FilmTransfer& transfer, ImportPacer& pacer)
+      : context_(context), pacer_(pacer), service_(context.loop, context.catalogue, transfer, context.local_profile) {}
 
   Task<HttpResponse> plan_upload(const ApiRequest& request) {
     return run_blocking(context_.loop, [&request] {
@@ -124,8 +125,14 @@ class UploadApi {
 
   Task<HttpResponse> resume_upload(const ApiRequest& request) {
     const UploadState state = co_await service_.resume_upload(co_await fetch_requested_film(context_, request));
-    co_return co_await run_blocking(context_.loop,
-                                    [&] { return make_json_response(describe_upload(state, parse_scope(request))); });
+    const Membership& membership = context_.membership;
+    const Json urls{{"server_url", membership.get_local_host().public_url},
+                    {"owner_url", membership.get_hosts().at(find_film_owner(membership, *state.record)).public_url}};
+    co_return co_await run_blocking(context_.loop, [&] {
+      Json description = describe_upload(state, parse_scope(request));
+      description.update(urls);
+      return make_json_response(description);
+    });
   }
 
   Task<HttpResponse> write_part(const ApiRequest& request) {
@@ -133,7 +140,10 @@ class UploadApi {
     const UploadPart part =
         (co_await service_.load_layout(film))
             ->get_part(parse_path_integer(request, "stored_file"), SegmentIndex(parse_path_integer(request, "chunk")));
-    co_await service_.write_part(film, part, parse_scope(request), request.http.body);
+    // NOLINTNEXTLINE(*-const-cast): the router does not read the body again, and a copy would double the memory.
+    Bytes body(std::move(const_cast<std::string&>(request.http.body)));
+    co_await pacer_.wait_for_transfer(std::ssize(body), request.disconnected);
+    co_await service_.write_part(film, part, parse_scope(request), std::move(body));
     co_return make_json_response({{"film_id", film->id}});
   }
 
@@ -155,6 +165,7 @@ class UploadApi {
     const FileExtent extent{static_cast<int>(parse_path_integer(request, "file_index")),
                             request.find_query_integer("offset").value_or(0),
                             request.find_query_integer("size", max_read_size).value_or(0)};
+    co_await pacer_.wait_for_transfer(extent.size, request.disconnected);
     const Bytes content = co_await service_.read_extent(co_await fetch_requested_film(context_, request), extent);
     const std::uint64_t checksum =
         co_await run_blocking(context_.loop, [&] { return compute_checksum(content.view()); });
@@ -177,6 +188,7 @@ class UploadApi {
 
  private:
   FilmApiContext& context_;
+  ImportPacer& pacer_;
   UploadService service_;
 };
 
@@ -186,7 +198,7 @@ std::vector<Route> list_upload_routes(FilmApiContext& context, FilmTransfer* tra
   if (transfer == nullptr) {
     return {};
   }
-  const auto api = std::make_shared<UploadApi>(context, *transfer);
+  const auto api = std::make_shared<UploadApi>(context, *transfer, pacer);
   const auto with_api = [&api](auto handler) { return AccessControl::Handler(std::bind_front(handler, api)); };
   const std::string film = "/v1/films/{film_id}";
   return {

@@ -53,6 +53,8 @@ EdgeFleet::Host::Host(EdgeFleet& fleet, int number, TestFleet::Host& base)
             {},
             {},
             {},
+            nullptr,
+            nullptr,
             [&fleet](std::size_t size) { return compute_sha256(std::to_string(fleet.random_())).substr(0, size); }}) {}
 
 void EdgeFleet::start_hosts(int count) {
