@@ -76,7 +76,7 @@ std::vector<Revocation> ReplicatedRevocations::list_revocations(const std::strin
   for (const ShardedMap::Shard& shard : map_.get_copy().get_shards()) {
     for (auto item = shard.upper_bound(after);
          item != shard.end() && (values.size() < count || item->first < values.rbegin()->first); ++item) {
-      values.emplace(item->first, item->second.value);
+      values.emplace(item->first, item->second.value.get());
       if (values.size() > count) {
         values.erase(std::prev(values.end()));
       }

@@ -74,7 +74,7 @@ Task<> wait_for_all(const std::vector<Future<T>>& futures) {
 }  // namespace
 
 Task<CreatedUpload> UploadService::create_upload(NewUpload upload) {
-  FilmRecord record{.profile = profile_, .keep = true, .is_source_undecided = true};
+  FilmRecord record{{.profile = profile_, .keep = true, .is_source_undecided = true}};
   TorrentDescription torrent;
   std::vector<std::string> warnings = co_await run_blocking(loop_, [&] {
     const std::map<std::string, std::string> named_ids = extract_id_tags(upload.name);
@@ -101,8 +101,8 @@ Task<CreatedUpload> UploadService::create_upload(NewUpload upload) {
 
 Task<std::vector<FilmId>> UploadService::find_torrent_films(std::int64_t size) {
   std::erase_if(video_sizes_, [this](const auto& entry) {
-    const std::shared_ptr<const FilmRecord> film = entry.second.first.lock();
-    return !film || film != catalogue_.find_film(entry.first);
+    const std::shared_ptr<const FilmSummary> film = entry.second.first.lock();
+    return !film || film != catalogue_.find_summary(entry.first);
   });
   std::vector<FilmId> films;
   std::map<FilmId, Future<std::int64_t>> loaded_sizes;
@@ -127,7 +127,7 @@ Task<std::vector<FilmId>> UploadService::find_torrent_films(std::int64_t size) {
   co_return films;
 }
 
-Task<std::int64_t> UploadService::load_video_size(std::shared_ptr<const FilmRecord> film) {
+Task<std::int64_t> UploadService::load_video_size(std::shared_ptr<const FilmSummary> film) {
   const Subscription permit = co_await torrent_readers_.acquire();
   try {
     const TorrentDescription torrent = (co_await load_source(film)).first;
@@ -138,7 +138,7 @@ Task<std::int64_t> UploadService::load_video_size(std::shared_ptr<const FilmReco
   co_return 0;
 }
 
-Task<std::pair<TorrentDescription, SourceChoice>> UploadService::load_source(std::shared_ptr<const FilmRecord> film) {
+Task<std::pair<TorrentDescription, SourceChoice>> UploadService::load_source(std::shared_ptr<const FilmSummary> film) {
   TorrentDescription torrent = co_await catalogue_.load_torrent(film->id);
   if (torrent.metainfo.empty()) {
     throw Error(ErrorCode::conflict,
@@ -158,7 +158,7 @@ Task<std::pair<TorrentDescription, SourceChoice>> UploadService::load_source(std
   co_return std::pair(std::move(torrent), source);
 }
 
-Task<std::shared_ptr<const FilmLayout>> UploadService::load_layout(std::shared_ptr<const FilmRecord> film) {
+Task<std::shared_ptr<const FilmLayout>> UploadService::load_layout(std::shared_ptr<const FilmSummary> film) {
   const CopyKey key{film->id, find_source_id(*film).value_or(SourceId())};
   if (auto layout = layouts_.find(key)) {
     co_return *std::move(layout);
@@ -171,7 +171,7 @@ Task<std::shared_ptr<const FilmLayout>> UploadService::load_layout(std::shared_p
   co_return layout;
 }
 
-Task<UploadState> UploadService::resume_upload(std::shared_ptr<const FilmRecord> film) {
+Task<UploadState> UploadService::resume_upload(std::shared_ptr<const FilmSummary> film) {
   const FilmId id = film->id;
   if (film->state == FilmState::failed) {
     if (!film->upload_digest.empty() && film->is_new()) {
@@ -189,7 +189,7 @@ Task<UploadState> UploadService::resume_upload(std::shared_ptr<const FilmRecord>
       return record.set_keep(true);
     };
     co_await catalogue_.modify_film(id, keep_source, film->source ? std::nullopt : std::optional(torrent));
-    if (film = catalogue_.find_film(id); !film) {
+    if (film = catalogue_.find_summary(id); !film) {
       throw make_missing_film_error(id);
     }
   }
@@ -206,7 +206,8 @@ Task<UploadState> UploadService::resume_upload(std::shared_ptr<const FilmRecord>
       layout->list_parts(demand.status.state == SourceState::kept ? CopyChunks() : demand.missing_chunks)};
 }
 
-Task<> UploadService::write_part(std::shared_ptr<const FilmRecord> film, UploadPart part, PartScope scope, Bytes body) {
+Task<> UploadService::write_part(std::shared_ptr<const FilmSummary> film, UploadPart part, PartScope scope,
+                                 Bytes body) {
   const std::shared_ptr<const FilmLayout> layout = co_await load_layout(film);
   const SourceFile& file = layout->get_stored_files().at(part.stored_file);
   const std::vector<ChecksummedBytes> chunks = co_await run_blocking(loop_, [&] {
@@ -226,7 +227,7 @@ Task<> UploadService::write_part(std::shared_ptr<const FilmRecord> film, UploadP
   co_await wait_for_all(writes);
 }
 
-Task<std::set<int>> UploadService::list_stored_files(std::shared_ptr<const FilmRecord> film) {
+Task<std::set<int>> UploadService::list_stored_files(std::shared_ptr<const FilmSummary> film) {
   const std::shared_ptr<const FilmLayout> layout = co_await load_layout(film);
   const HostCopies copies = film->source ? co_await transfer_.fetch_copies(film) : HostCopies();
   std::set<int> indexes;
@@ -239,7 +240,7 @@ Task<std::set<int>> UploadService::list_stored_files(std::shared_ptr<const FilmR
   co_return indexes;
 }
 
-Task<Bytes> UploadService::read_extent(std::shared_ptr<const FilmRecord> film, FileExtent extent) {
+Task<Bytes> UploadService::read_extent(std::shared_ptr<const FilmSummary> film, FileExtent extent) {
   const auto [file, member_range] = locate_member(*co_await load_layout(film), extent.file_index);
   if (extent.size <= 0 || extent.offset + extent.size > member_range.size()) {
     throw Error(ErrorCode::range_not_satisfiable, fmt::format("offset {} and size {} are outside the file's {} bytes",

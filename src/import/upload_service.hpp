@@ -25,7 +25,7 @@ struct CreatedUpload {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CreatedUpload, film_id, is_new, warnings)
 
 struct UploadState {
-  std::shared_ptr<const FilmRecord> record;
+  std::shared_ptr<const FilmSummary> record;
   std::shared_ptr<const FilmLayout> layout;
   SourceStatus source;
   /// What the library lacks and has space for.
@@ -53,22 +53,22 @@ class UploadService {
   Task<std::vector<FilmId>> find_torrent_films(std::int64_t size);
   /// Makes the library keep the film, and returns what it lacks. Throws the failure of a film that cannot be indexed,
   /// after removing it if it is an upload that has never played. Throws ErrorCode::disk_full if it does not fit.
-  Task<UploadState> resume_upload(std::shared_ptr<const FilmRecord> film);
+  Task<UploadState> resume_upload(std::shared_ptr<const FilmSummary> film);
   /// Returns once the part is durable. Throws like FilmLayout::extract_chunks().
-  Task<> write_part(std::shared_ptr<const FilmRecord> film, UploadPart part, PartScope scope, Bytes body);
+  Task<> write_part(std::shared_ptr<const FilmSummary> film, UploadPart part, PartScope scope, Bytes body);
 
   /// For a film whose files are undecided, it is the layout that resume_upload() would choose. Throws
   /// ErrorCode::conflict while a magnet link lacks its metadata.
-  Task<std::shared_ptr<const FilmLayout>> load_layout(std::shared_ptr<const FilmRecord> film);
+  Task<std::shared_ptr<const FilmLayout>> load_layout(std::shared_ptr<const FilmSummary> film);
   /// Returns the indexes of the torrent's files of which reachable hosts have every byte.
-  Task<std::set<int>> list_stored_files(std::shared_ptr<const FilmRecord> film);
+  Task<std::set<int>> list_stored_files(std::shared_ptr<const FilmSummary> film);
   /// Reads from the library alone. Throws ErrorCode::not_found or ErrorCode::range_not_satisfiable.
-  Task<Bytes> read_extent(std::shared_ptr<const FilmRecord> film, FileExtent extent);
+  Task<Bytes> read_extent(std::shared_ptr<const FilmSummary> film, FileExtent extent);
 
  private:
   /// Returns the film's torrent with its metainfo, and with the files that the film has or would get.
-  Task<std::pair<TorrentDescription, SourceChoice>> load_source(std::shared_ptr<const FilmRecord> film);
-  Task<std::int64_t> load_video_size(std::shared_ptr<const FilmRecord> film);
+  Task<std::pair<TorrentDescription, SourceChoice>> load_source(std::shared_ptr<const FilmSummary> film);
+  Task<std::int64_t> load_video_size(std::shared_ptr<const FilmSummary> film);
 
   EventLoop& loop_;
   Catalogue& catalogue_;
@@ -78,7 +78,7 @@ class UploadService {
   /// Parsing a torrent takes longer than verifying a part.
   LruCache<CopyKey, std::shared_ptr<const FilmLayout>> layouts_{16};
   /// For the films whose record does not state it; 0 if the torrent does not either. It is valid for that record.
-  std::map<FilmId, std::pair<std::weak_ptr<const FilmRecord>, Future<std::int64_t>>> video_sizes_;
+  std::map<FilmId, std::pair<std::weak_ptr<const FilmSummary>, Future<std::int64_t>>> video_sizes_;
   Semaphore torrent_readers_{loop_, 8};
 };
 

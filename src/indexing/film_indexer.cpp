@@ -142,7 +142,7 @@ FilmIndexer::Indexing& FilmIndexer::start_indexing(const FilmId& film) {
   std::shared_ptr<Indexing>& indexing = indexings_[film];
   if (!indexing) {
     indexing = std::make_shared<Indexing>(film, Future<RenditionBytes>(loop_));
-    const auto record = catalogue_.find_film(film);
+    const auto record = catalogue_.find_summary(film);
     indexing->has_source = record && record->source;
     loop_.supervise(
         "owner.index_film", [this, indexing] { return run_indexing(indexing); }, indexing->cancellation.get_token());

@@ -23,7 +23,7 @@ FilmTransfer::FilmTransfer(const LibraryContext& context, LibraryKeeper& keeper,
   });
 }
 
-Task<UploadDemand> FilmTransfer::fetch_demand(std::shared_ptr<const FilmRecord> film) {
+Task<UploadDemand> FilmTransfer::fetch_demand(std::shared_ptr<const FilmSummary> film) {
   const HostId owner = find_film_owner(context_.hosts, *film);
   const CopyKey copy{film->id, find_source_id(*film).value_or(SourceId())};
   if (auto demand = co_await context_.hosts.try_call(owner, describe_demand_method, copy, {demand_timeout})) {
@@ -32,7 +32,7 @@ Task<UploadDemand> FilmTransfer::fetch_demand(std::shared_ptr<const FilmRecord> 
   throw make_silent_owner_error(film->id, owner);
 }
 
-Task<> FilmTransfer::write_chunk(std::shared_ptr<const FilmRecord> film, SourceFile file, SegmentIndex chunk,
+Task<> FilmTransfer::write_chunk(std::shared_ptr<const FilmSummary> film, SourceFile file, SegmentIndex chunk,
                                  ChecksummedBytes content) {
   const HostId owner = find_film_owner(context_.hosts, *film);
   const WithPayload<UploadedChunk> request{
@@ -43,7 +43,7 @@ Task<> FilmTransfer::write_chunk(std::shared_ptr<const FilmRecord> film, SourceF
   }
 }
 
-Task<HostCopies> FilmTransfer::fetch_copies(std::shared_ptr<const FilmRecord> film) {
+Task<HostCopies> FilmTransfer::fetch_copies(std::shared_ptr<const FilmSummary> film) {
   const HostId owner = find_film_owner(context_.hosts, *film);
   if (auto location = co_await context_.hosts.try_call(owner, locate_film_method, film->id, {demand_timeout});
       location && location->file) {

@@ -21,13 +21,13 @@ class FilmTransfer {
   // Each function throws a retryable Error if the film's owner or its holders do not answer.
 
   /// The film's record must have its `source`.
-  Task<UploadDemand> fetch_demand(std::shared_ptr<const FilmRecord> film);
+  Task<UploadDemand> fetch_demand(std::shared_ptr<const FilmSummary> film);
   /// Returns once the chunk is durable on every host that has space for the film and answers, and on at least one.
   /// `content` must have been verified.
-  Task<> write_chunk(std::shared_ptr<const FilmRecord> film, SourceFile file, SegmentIndex chunk,
+  Task<> write_chunk(std::shared_ptr<const FilmSummary> film, SourceFile file, SegmentIndex chunk,
                      ChecksummedBytes content);
 
-  Task<HostCopies> fetch_copies(std::shared_ptr<const FilmRecord> film);
+  Task<HostCopies> fetch_copies(std::shared_ptr<const FilmSummary> film);
   Task<Bytes> read_chunk(FilmId film, SourceFile file, SegmentIndex chunk, HostCopies copies);
 
  private:

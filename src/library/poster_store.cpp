@@ -27,7 +27,7 @@ std::string get_relative_path(const std::string& name) {
 
 /// A film that can be undeleted keeps its poster, and a missing entry deletes nothing.
 bool is_obsolete(const Catalogue& catalogue, const FilmId& film, const std::string& name) {
-  if (const auto record = catalogue.find_film(film)) {
+  if (const auto record = catalogue.find_summary(film)) {
     return make_name(film, record->poster_digest) != name;
   }
   const std::shared_ptr<const FilmEntry> entry = catalogue.find_entry(film);

@@ -16,7 +16,7 @@ constexpr std::array all_states{SourceState::fetching, SourceState::kept, Source
 
 /// Returns why bytes that no host has do not arrive; empty if they do.
 std::string describe_download(const LibraryContext& context, const LibraryFilm& film) {
-  if (const auto record = context.catalogue.find_film(film.id); record && !record->upload_digest.empty()) {
+  if (const auto record = context.catalogue.find_summary(film.id); record && !record->upload_digest.empty()) {
     return record->was_kept ? "it has no swarm, so add its files again or restore a backup"
                             : "its upload is unfinished";
   }

@@ -31,7 +31,7 @@ bool DownloadQueue::needs_download(const LibraryFilm& film) const {
   const auto is_missing = [&](const SourceFile& file) {
     return !film.is_readable(file, context_.make_reachability_filter());
   };
-  const auto record = context_.catalogue.find_film(film.id);
+  const auto record = context_.catalogue.find_summary(film.id);
   const bool has_swarm = !record || record->upload_digest.empty();
   return has_swarm && context_.options.fetch_without_viewers && context_.options.prefetch_whole_film &&
          !film.targets.empty() && std::ranges::any_of(film.list_download_files(), is_missing);

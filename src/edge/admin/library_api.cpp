@@ -160,9 +160,9 @@ Task<Json> describe_films(FilmApiContext& context, Role role, std::vector<std::s
     Json& description = descriptions[index++];
     if (role == Role::admin) {
       description.update({{"source", sources.contains(film->id) ? Json(sources.at(film->id)) : Json()},
-                                  {"prepared_renditions", film->prepared_renditions},
-                                  {"is_released", film->keep == false},
-                                  {"is_upload", !film->upload_digest.empty()}});
+                          {"prepared_renditions", film->prepared_renditions},
+                          {"is_released", film->keep == false},
+                          {"is_upload", !film->upload_digest.empty()}});
     }
     if (statuses.contains(film->id)) {
       description["indexing"] = statuses.at(film->id);
