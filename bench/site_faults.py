@@ -19,7 +19,8 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from generate_workloads import Json, list_generators
+from generate_workloads import list_generators
+from workload_parts import Json
 
 SIMULATOR = Path(os.environ.get("PLAYHEAD_BIN_DIR", Path(__file__).parents[1] / "build/bin")) / "playhead-sim"
 WORKLOAD_NAMES = ["sites-outage", "sites-slow", "sites-restart", "sites-doubling", "sites-halving"]
@@ -154,7 +155,7 @@ def judge_runs(directories: list[Path]) -> list[Figure]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("output_directory", type=Path)
-    names = [name for name in list_generators(1) if name.startswith("sites")]
+    names = [name for name in list_generators(1) if name.startswith(("sites", "evening-premiere"))]
     parser.add_argument("--workloads", nargs="+", choices=names, default=WORKLOAD_NAMES, help="the workloads to run")
     parser.add_argument("--seeds", nargs="+", type=int, default=list(range(1, 9)), help="one run for each")
     parser.add_argument("--hosts", type=int, default=99, help="the size of the fleet")
