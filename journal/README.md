@@ -23,6 +23,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [What the hosts assume about etcd](etcd-client.md)
 - [Sites and racks](failure-domains.md)
 - [Slow hosts](slow-hosts.md)
+- [Retry storms](retry-storms.md)
 - [Telling a sick host from a damaged film](sick-hosts.md)
 - [Segment homes](segment-homes.md)
 - [The slowest waits under faults](partitions.md)

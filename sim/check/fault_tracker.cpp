@@ -35,7 +35,8 @@ std::optional<int> FaultTracker::find_symptomatic_host(const Event& event) const
   if (event.name == "host_suspicion_changed") {
     return find_host_index(event.get("host"));
   }
-  const bool is_symptom = event.name == "host_slow" || event.name == "worker_failed" || event.is_refusal("timeout");
+  const bool is_symptom = event.name == "host_slow" || event.name == "host_sick" || event.name == "job_failed" ||
+                          event.name == "worker_failed" || event.is_refusal("timeout");
   return is_symptom ? std::optional(event.get_host()) : std::nullopt;
 }
 

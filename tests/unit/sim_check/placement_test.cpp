@@ -234,6 +234,15 @@ TEST_F(FaultScopeTest, ASlowHostIsACauseOnlyAfterItsOwnSymptom) {
   EXPECT_THAT(count_violations(), IsEmpty());
 }
 
+TEST_F(FaultScopeTest, ASlowDiskCanFailItsCheckBeforeItIsFoundSlow) {
+  add_fault(10, 100, "slow_host", {{"host_index", 1}, {"cause", "disk"}});
+  add_placement(20, {{"cause", "fault"}, {"action", "moved"}, {"run_id", "b"}, {"host", "host-0"}});
+  expect_violation("the logged cause did not occur");
+
+  add_event(20, "host_sick", {{"host_index", 1}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
 TEST_F(FaultScopeTest, AReportOfSlownessWithoutAFaultIsNoCause) {
   add_event(19, "host_slow", {{"host_index", 1}, {"resource", "disk"}});
   add_placement(20, {{"cause", "fault"}, {"action", "moved"}, {"run_id", "b"}, {"host", "host-0"}});
