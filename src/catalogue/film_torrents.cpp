@@ -174,6 +174,7 @@ void FilmTorrents::handle_change(const FilmId& film) {
 }
 
 void FilmTorrents::request_check(const FilmId& film) {
+  handed_over_films_.erase(film);
   unchecked_films_.insert(film);
   check_needed_.notify_all();
 }
@@ -225,12 +226,18 @@ Task<> FilmTorrents::check_film(FilmId film) {
 }
 
 Task<std::map<HostId, std::vector<FilmId>>> FilmTorrents::collect_offers() {
-  const auto stored_films = std::views::keys(store_.get_stored_torrents());
+  std::vector<FilmId> films;
+  std::ranges::set_difference(std::views::keys(store_.get_stored_torrents()), handed_over_films_,
+                              std::back_inserter(films));
   std::map<HostId, std::vector<FilmId>> films_by_host;
   auto previous_offers = std::exchange(offers_, {});
-  for (int count = 0; const FilmId& film : std::vector(stored_films.begin(), stored_films.end())) {
-    for (const HostId& host : hosts_.rank_storage_hosts(film.value, HostDirectory::likely_owner_count)) {
-      if (!hosts_.is_local(host) && hosts_.get_hosts().contains(host) && replica_.find_summary(film)) {
+  for (int count = 0; const FilmId& film : films) {
+    std::vector<HostId> hosts = hosts_.rank_storage_hosts(film.value, HostDirectory::likely_owner_count);
+    if (std::erase(hosts, hosts_.get_local_host().id) == 0) {
+      handed_over_films_.insert(film);
+    }
+    for (const HostId& host : hosts) {
+      if (hosts_.get_hosts().contains(host) && replica_.find_summary(film)) {
         const std::int64_t incarnation = offers_[film][host] = hosts_.get_incarnation(host);
         if (!previous_offers[film].contains(host) || previous_offers[film][host] != incarnation) {
           films_by_host[host].push_back(film);
@@ -261,6 +268,7 @@ Task<> FilmTorrents::offer_torrents() {
       hosts_version.reset();
       for (const FilmId& film : films) {
         offers_[film].erase(host);
+        handed_over_films_.erase(film);
       }
     }
   }

@@ -59,6 +59,8 @@ class FilmTorrents {
   std::set<FilmId> unchecked_films_;
   /// For each film, the likely owners that have had its offer, each with its incarnation.
   std::map<FilmId, std::map<HostId, std::int64_t>> offers_;
+  /// This host has offered them, and is no likely owner. The first hosts of a fleet have every film's torrent.
+  std::set<FilmId> handed_over_films_;
   /// The films that may have a torrent on this disk which a later sweep deletes.
   std::set<FilmId> sweep_candidates_;
   Condition check_needed_{loop_};

@@ -301,17 +301,14 @@ Task<> ReplicatedMap::copy_from_peer(HostId peer, bool offers_copy) {
 }
 
 Task<> ReplicatedMap::copy_from_peers(std::size_t peer_count, bool offers_copy) {
-  std::vector<const HostId*> candidates;
-  for (const HostId& host : std::views::keys(hosts_.get_hosts())) {
-    if (!hosts_.is_local(host) && !hosts_.is_suspected(host)) {
-      candidates.push_back(&host);
-    }
-  }
+  std::vector<const HostInfo*> candidates = hosts_.get_hosts_by_checksum();
   std::vector<Future<>> copies;
   while (copies.size() < peer_count && !candidates.empty()) {
-    const auto peer = candidates.begin() + draw_index(loop_, candidates.size());
-    copies.push_back(start_task(loop_, copy_from_peer(**peer, offers_copy)));
-    candidates.erase(peer);
+    const HostId& peer = std::exchange(candidates[draw_index(loop_, candidates.size())], candidates.back())->id;
+    candidates.pop_back();
+    if (!hosts_.is_local(peer) && !hosts_.is_suspected(peer)) {
+      copies.push_back(start_task(loop_, copy_from_peer(peer, offers_copy)));
+    }
   }
   for (const Future<>& copy : copies) {
     co_await copy.get();

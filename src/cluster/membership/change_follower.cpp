@@ -13,12 +13,10 @@ constexpr Duration poll_timeout_margin = 3s;
 constexpr Duration initial_retry_delay = 100ms;
 constexpr Duration maximum_retry_delay = 1s;
 
-std::uint64_t get_relay_rank(const HostId& host) { return compute_checksum(host.value); }
-
 }  // namespace
 
 std::string get_host_key(const HostId& host) {
-  return host_topic.get_key(fmt::format("{:016x}/{}", get_relay_rank(host), host));
+  return host_topic.get_key(fmt::format("{:016x}/{}", compute_checksum(host.value), host));
 }
 
 Duration get_batch_interval(const Membership& membership) { return std::ssize(membership.get_hosts()) * 200us; }
@@ -86,25 +84,22 @@ HostId ChangeFollower::select_relay() const {
   if (hosts_.get_hosts().size() <= relay_count) {
     return local_host;
   }
-  std::vector<std::pair<std::uint64_t, const HostId*>> candidates;
-  for (const auto& [host, info] : hosts_.get_hosts()) {
-    // The previous release lacks some topics, so upgraded hosts have relays of their own.
-    if (info.fleet_version >= hosts_.get_local_host().fleet_version) {
-      candidates.emplace_back(get_relay_rank(host), &host);
-    }
-  }
   // Further hosts become relays only when a whole group is suspected, so an overload sends few of them to etcd. The
   // loop ends at the latest with the group of this host.
-  for (auto group = candidates.begin();; group += relay_count) {
-    const auto group_end = std::ranges::next(group, relay_count, candidates.end());
-    std::ranges::nth_element(group, group_end, candidates.end());
-    std::vector<HostId> relays;
-    std::transform(group, group_end, std::back_inserter(relays), [](const auto& entry) { return *entry.second; });
-    std::erase_if(relays, std::bind_front(&HostDirectory::is_suspected, &hosts_));
-    if (!relays.empty()) {
-      return RendezvousHash(relays).rank_hosts(fmt::format("{}/{}", local_host, failure_count_), 1).front();
+  std::vector<HostId> relays;
+  for (std::size_t candidate_count = 0; const HostInfo* host : hosts_.get_hosts_by_checksum()) {
+    // The previous release lacks some topics, so upgraded hosts have relays of their own.
+    if (host->fleet_version < hosts_.get_local_host().fleet_version) {
+      continue;
+    }
+    if (!hosts_.is_suspected(host->id)) {
+      relays.push_back(host->id);
+    }
+    if (++candidate_count % relay_count == 0 && !relays.empty()) {
+      break;
     }
   }
+  return RendezvousHash(relays).rank_hosts(fmt::format("{}/{}", local_host, failure_count_), 1).front();
 }
 
 }  // namespace playhead

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "core/error.hpp"
+#include "core/hash.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
 
@@ -310,9 +311,15 @@ void HostDirectory::publish_version() {
                        : loop_.schedule(outages_.get_next_release_time(), [this] { publish_version(); });
   std::vector<HostInfo> active_hosts;
   std::vector<HostInfo> draining_hosts;
+  std::vector<std::pair<std::uint64_t, const HostInfo*>> checksums;
+  active_hosts.reserve(hosts_.size() + get_held_hosts().size());
   for (const auto& [id, info] : hosts_) {
     (info.is_draining ? draining_hosts : active_hosts).push_back(info);
+    checksums.emplace_back(compute_checksum(id.value), &info);
   }
+  std::ranges::sort(checksums);
+  hosts_by_checksum_.clear();
+  std::ranges::copy(std::views::values(checksums), std::back_inserter(hosts_by_checksum_));
   for (const auto& [id, host] : get_held_hosts()) {
     active_hosts.push_back(host.info);
   }

@@ -71,6 +71,8 @@ class HostDirectory : public Membership {
   Subscription subscribe_losses(std::function<void(const HostId&)> on_change) {
     return loss_callbacks_.subscribe(std::move(on_change));
   }
+  /// Returns get_hosts() in the order of the checksums of their ids. The result is valid until the next version.
+  const std::vector<const HostInfo*>& get_hosts_by_checksum() const { return hosts_by_checksum_; }
   /// Increases with each change other than one of reachability.
   std::int64_t get_version() const { return version_; }
   /// Returns the size that the fleet should have: its registered hosts, and the lost ones that none has replaced.
@@ -171,6 +173,7 @@ class HostDirectory : public Membership {
   /// Includes the held hosts.
   HostPlacement active_hosts_;
   HostPlacement draining_hosts_;
+  std::vector<const HostInfo*> hosts_by_checksum_;
   std::int64_t version_ = 0;
   CallbackList<> callbacks_;
   FailureDetector detector_;

@@ -110,8 +110,9 @@ void HostPlacement::build_groups() {
     }
     groups_[entry->second].host_indexes.push_back(index);
     groups_[entry->second].host_hashes.push_back(compute_checksum(host.id.value));
-    group_indexes_.emplace(host.id, entry->second);
+    group_indexes_.emplace_back(groups_[entry->second].host_hashes.back(), entry->second);
   }
+  std::ranges::sort(group_indexes_);
 
   std::map<std::optional<std::size_t>, std::size_t> largest_children;
   for (const auto& [name, index] : domain_indexes) {
@@ -130,8 +131,9 @@ void HostPlacement::build_groups() {
 }
 
 const HostPlacement::Group& HostPlacement::find_group(const HostId& host) const {
-  const auto found = group_indexes_.find(host);
-  return groups_[found == group_indexes_.end() ? 0 : found->second];
+  const std::uint64_t hash = compute_checksum(host.value);
+  const auto found = std::ranges::lower_bound(group_indexes_, std::pair(hash, 0UL));
+  return groups_[found == group_indexes_.end() || found->first != hash ? 0 : found->second];
 }
 
 std::vector<HostId> HostPlacement::rank_hosts(std::string_view key, std::size_t count,

@@ -71,7 +71,8 @@ class HostPlacement {
   RendezvousHash rendezvous_;
   std::vector<Domain> domains_;
   std::vector<Group> groups_;
-  std::map<HostId, std::size_t> group_indexes_;
+  /// By the checksum of the host's id, sorted.
+  std::vector<std::pair<std::uint64_t, std::size_t>> group_indexes_;
 };
 
 }  // namespace playhead

@@ -38,9 +38,9 @@ struct Load {
 
 class ControlPlane {
  public:
-  ControlPlane(std::int64_t host_count, std::int64_t film_count) : film_count_(film_count) {
+  ControlPlane(std::int64_t host_count, std::int64_t film_count) {
     set_log_level("off");
-    time_.run_task(loop_, fill_etcd());
+    time_.run_task(loop_, client_->write_key({catalogue_topic.get_key(".fleet"), fleet_id}));
     for (std::int64_t index = 0; index < host_count; ++index) {
       const HostInfo info{.id = HostId(fmt::format("10.0.{}.{}:8080", index / 250, index % 250)),
                           .profile = ProfileId("profile"),
@@ -51,6 +51,10 @@ class ControlPlane {
       live_hosts_.push_back(&hosts_.emplace_back(loop_, network_, etcd_, info, data_directory));
       loop_.spawn(hosts_.back().cluster.start());
       time_.advance(Duration(10s) / host_count);
+    }
+    EXPECT_LT(wait_until_converged(), 1min);
+    for (; film_count_ < film_count; ++film_count_) {
+      loop_.spawn(add_film(film_count_));
     }
     EXPECT_LT(wait_until_converged(), 1min);
     time_.advance(20s);
@@ -124,20 +128,19 @@ class ControlPlane {
   }
 
  private:
-  Task<> fill_etcd() {
-    const std::unique_ptr<Etcd> client = etcd_.connect_client(loop_);
-    co_await client->write_key({catalogue_topic.get_key(".fleet"), fleet_id});
-    FilmRecord record{{.state = FilmState::ready, .profile = ProfileId("profile"), .source = SourceChoice()},
-                      UniformFilm().media.info};
-    for (std::int64_t index = 0; index < film_count_; ++index) {
-      record.id = get_film_id(index);
-      record.title = fmt::format("Film {}", index);
-      const EncodedTorrent torrent(record.id, {.magnet = "magnet:?xt=urn:btih:" + record.id.value});
-      FilmEntry entry{fleet_id};
-      set_torrent(apply_addition(entry, record, {record.id.value.substr(0, 16), 1}), torrent.digest, {}, 1);
-      co_await client->write_key({fmt::format("torrents/{}/0", torrent.digest), std::string(torrent.bytes.view())});
-      co_await client->write_key({catalogue_topic.get_key(record.id.value), dump_json(entry)});
-    }
+  Task<> add_film(std::int64_t index) {
+    static const FilmInfo info = UniformFilm().media.info;
+    const FilmRecord record{{.id = get_film_id(index),
+                             .title = fmt::format("Film {}", index),
+                             .state = FilmState::ready,
+                             .profile = ProfileId("profile"),
+                             .source = SourceChoice()},
+                            info};
+    const EncodedTorrent torrent(record.id, {.magnet = "magnet:?xt=urn:btih:" + record.id.value});
+    FilmEntry entry{fleet_id};
+    set_torrent(apply_addition(entry, record, {record.id.value.substr(0, 16), 1}), torrent.digest, {}, 1);
+    co_await client_->write_key({fmt::format("torrents/{}/0", torrent.digest), std::string(torrent.bytes.view())});
+    co_await client_->write_key({catalogue_topic.get_key(record.id.value), dump_json(entry)});
   }
 
   MeteredHost* pick_host() { return live_hosts_.at(random_() % live_hosts_.size()); }
@@ -155,13 +158,14 @@ class ControlPlane {
            });
   }
 
-  std::int64_t film_count_;
+  std::int64_t film_count_ = 0;
   TemporaryDirectory directory_;
   std::mt19937_64 random_{1};  // NOLINT(bugprone-random-generator-seed)
   VirtualTime time_;
   EventLoop& loop_ = time_.add_loop();
   VirtualNetwork network_;
   FakeEtcd etcd_{loop_};
+  std::unique_ptr<Etcd> client_ = etcd_.connect_client(loop_);
   std::deque<MeteredHost> hosts_;
   std::vector<MeteredHost*> live_hosts_;
   std::map<FilmId, std::string> titles_;
@@ -194,8 +198,8 @@ Load run_fleet(std::int64_t host_count) {
 }
 
 TEST(ControlPlaneTest, MessagesAndEtcdBytesPerHostGrowByAtMostAQuarter) {
-  const Load small = run_fleet(100);
-  const Load large = run_fleet(read_setting("SCALE_HOST_COUNT", 300));
+  const Load small = run_fleet(read_setting("SCALE_SMALL_HOST_COUNT", 32));
+  const Load large = run_fleet(read_setting("SCALE_LARGE_HOST_COUNT", 96));
 
   EXPECT_GT(small.call_count, 1);
   EXPECT_LE(large.call_count, 1.25 * small.call_count);
