@@ -447,6 +447,20 @@ paths:
         "200": {description: It may hold a passkey., content: {application/x-bittorrent: {}}}
         default: *error
 
+  /v1/films/{film_id}/thumbnails/{sheet}:
+    parameters: *film
+    get:
+      summary: Get a sheet of thumbnails for the seek bar
+      description: >
+        Only a kept film has them. They are made when its owner is idle. Until then the reply is `not_found`, and the
+        request has the sheet made with spare capacity, usually within seconds.
+      security: *viewer
+      parameters:
+        - {name: sheet, in: path, required: true, schema: {type: integer, minimum: 0}}
+      responses:
+        "200": {description: "`column_count` by `row_count` pictures in SDR. Unused ones are black.", content: {image/jpeg: {}}}
+        default: *error
+
   /v1/films/{film_id}/activity:
     parameters: *film
     get:
@@ -1466,6 +1480,20 @@ components:
           enum: [sampled, confirmed, corrected]
           description: The outcome of the scan of the whole file. A correction can change the timeline and the tracks.
         poster_url: {type: string, description: A path on any host.}
+        thumbnails:
+          type: object
+          description: >
+            Present for a kept film that can be transcoded. Picture `n` shows a keyframe near the `n`th interval. The
+            sheets hold the pictures in order, row by row.
+          required: [url_template, interval_s, count, column_count, row_count, width, height]
+          properties:
+            url_template: {type: string, description: "A path on any host, with `{sheet}` for the sheet's index."}
+            interval_s: {type: number}
+            count: {type: integer}
+            column_count: {type: integer}
+            row_count: {type: integer}
+            width: {type: integer, description: Of one picture; at most 240.}
+            height: {type: integer, description: Of one picture; at most 136.}
         release:
           type: object
           description: What distinguishes the releases of one film. A member is empty if it is unknown.

@@ -26,12 +26,19 @@ def check_placement(history: History, causes: Causes) -> Iterator[Violation]:
 
 
 def check_logged_changes(history: History, causes: Causes) -> Iterator[Violation]:
+    idle_run_ids = list_idle_preparations(history)
     for change, has_fault in list_changes_with_faults(history, causes):
-        if history.is_earlier_release(change["host"], change["time"]):
+        if change["run_id"] in idle_run_ids or history.is_earlier_release(change["host"], change["time"]):
             continue
         has_cause = has_fault or has_logged_cause(causes, change) or is_move_for_wait(history, change)
         if not (has_cause or is_part_of_dispatch(history, change)):
             yield Violation("change_without_cause", change)
+
+
+def list_idle_preparations(history: History) -> set[str]:
+    """Return the runs that were created for the cause "idle". It is no cause for a change of any other run."""
+    changes = history.list_records("placement_changed")
+    return {change["run_id"] for change in changes if (change["cause"], change.get("action")) == ("idle", "created")}
 
 
 def list_changes_with_faults(history: History, causes: Causes) -> Iterator[tuple[Json, bool]]:
@@ -96,7 +103,9 @@ def is_move_for_wait(history: History, change: Json) -> bool:
 
 
 def list_encoder_events(history: History, event_name: str) -> list[Json]:
-    return [event for event in history.list_records(event_name) if is_transcode(event["rendition"])]
+    idle_run_ids = list_idle_preparations(history)
+    events = [event for event in history.list_records(event_name) if event.get("run_id") not in idle_run_ids]
+    return [event for event in events if is_transcode(event["rendition"])]
 
 
 def has_logged_cause(causes: Causes, change: Json) -> bool:

@@ -51,6 +51,9 @@ class PlacementCheck : public Observer {
     // After the workload the hosts are killed one by one, and the others react to that.
     judge_events_before(std::min(event.time - lookahead_s, context.run.duration_s), context);
     causes_.observe(event);
+    if (observe_idle_preparation(event, context)) {
+      return;
+    }
     if (event.name == "placement_changed") {
       runs_.record_change(event);
       pending_events_.push_back(event.fields);
@@ -100,6 +103,27 @@ class PlacementCheck : public Observer {
     /// When each rendition last had a job here.
     std::map<TrackKey, double> job_times;
   };
+
+  /// Returns whether `event` concerns a run that was created for the cause "idle". No other run changes for that cause.
+  bool observe_idle_preparation(const Event& event, CheckContext& context) {
+    const bool is_idle_change = event.name == "placement_changed" && event.get("cause") == "idle";
+    if (is_idle_change && event.get("action") == "created") {
+      idle_runs_.insert(event.get("run_id"));
+    }
+    const bool is_idle_run = event.fields.contains("run_id") && idle_runs_.contains(event.get("run_id"));
+    if (is_idle_change && !is_idle_run) {
+      context.report_violation("placement_changed", "idle preparation displaced a run", event.fields);
+    }
+    if (event.name == "segment_begun" && is_idle_run) {
+      idle_workers_.emplace(event.get_host(), event.get<int>("pid"));
+    } else if (event.name == "segment_encoded" || event.name == "segment_abandoned") {
+      return idle_workers_.erase({event.get_host(), event.get<int>("pid")}) > 0;
+    } else if (event.name == "segment_saved" && !idle_runs_.empty()) {
+      // A job of such a run saves several renditions.
+      runs_.record_saved(event.get_segment());
+    }
+    return is_idle_change || is_idle_run;
+  }
 
   bool is_film_touched(const FilmId& film, double time, const CheckContext& context) const {
     return context.faults.is_film_touched(film, make_transition_query(time)) ||
@@ -307,6 +331,9 @@ class PlacementCheck : public Observer {
   std::map<int, Host> hosts_;
   RunTracker runs_;
   std::set<TrackKey> stated_tracks_;
+  std::set<std::string> idle_runs_;
+  /// The host index and pid of each worker that has a job of one of them.
+  std::set<std::pair<int, int>> idle_workers_;
   /// The ids of the runs that a host has ever throttled. They may move for a waiting viewer.
   std::set<std::string> throttled_runs_;
   int change_count_ = 0;

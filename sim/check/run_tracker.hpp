@@ -20,6 +20,7 @@ class RunTracker {
   static constexpr double throttling_report_delay_s = 3;
 
   void record_presaved(const Event& event) { started_segments_.insert_listed(event); }
+  void record_saved(const SegmentKey& key) { started_segments_.insert(key); }
   void record_change(const Event& change);
   void record_begin(const Event& begin);
   /// A run that is throttled while it holds no encoder may be dispatched once more, until that throttling ends.

@@ -20,11 +20,13 @@
 #include "core/log.hpp"
 #include "core/process_limits.hpp"
 #include "encoder_host/host_health.hpp"
+#include "film_owner/idle_preparer.hpp"
 #include "indexing/film_scanner.hpp"
 #include "members/member_store.hpp"
 #include "migration/data_directory.hpp"
 #include "migration/legacy_catalogue.hpp"
 #include "net/rpc/socket_rpc.hpp"
+#include "replication/spare_space.hpp"
 #include "source/fleet_source_manager.hpp"
 #include "store/segment_store.hpp"
 #include "swarm/bittorrent_swarm.hpp"
@@ -135,6 +137,9 @@ class Host {
     co_await cluster_.start();
     started_.set_value();
     source_manager_.start();
+    coordination_.start_idle_preparation({std::bind_front(&Library::list_whole_films, &library_),
+                                          std::bind_front(&SpareSpace::can_store, &spare_space_),
+                                          config_.encoder.backend.name != "simulated"});
     cluster_.start_scrub(config_.source.check_interval / 2);
     loop_.supervise("store.probe_disk", [this] {
       return storage_.probe_periodically(std::clamp<Duration>(config_.source.check_interval / 4, 5s, 30s),
@@ -291,6 +296,7 @@ class Host {
   FilmIndexes& indexes_ = production_.get_indexes();
   Coordination coordination_ = Coordination(loop_, rpc_, membership_, catalogue_, segments_, source_manager_, indexes_,
                                             production_.get_jobs(), config_.coordination);
+  SpareSpace spare_space_{loop_, rpc_, cluster_.get_host_directory(), storage_};
   FilmScanner scanner_{
       {rpc_, membership_, catalogue_, segments_, library_, std::bind_front(&Coordination::has_viewers, &coordination_)},
       config_.encoder.scan_delay};

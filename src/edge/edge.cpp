@@ -14,6 +14,7 @@
 #include "edge/admin/retirement_api.hpp"
 #include "edge/admin/revocation_backup_api.hpp"
 #include "edge/admin/status_api.hpp"
+#include "edge/admin/thumbnail_api.hpp"
 #include "edge/admin/trash_api.hpp"
 #include "edge/admin/upload_api.hpp"
 #include "edge/links/content_steering.hpp"
@@ -111,6 +112,7 @@ struct Edge::Parts {
         {"GET", "/v1/films/{film_id}/poster", viewer, with_context(&get_film_poster)},
         {"PUT", "/v1/films/{film_id}/poster", admin, with_context(&replace_poster)},
         {"DELETE", "/v1/films/{film_id}/poster", admin, with_context(&replace_poster)},
+        {"GET", "/v1/films/{film_id}/thumbnails/{sheet}", viewer, with_context(&get_thumbnail_sheet)},
         {"GET", "/v1/films/{film_id}/videos", admin, with_context(&list_film_videos)},
         {"PATCH", "/v1/films/{film_id}", admin, with_context(&edit_film)},
         {"POST", "/v1/films", admin,

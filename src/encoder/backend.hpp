@@ -67,6 +67,10 @@ class FilmEncoder {
   virtual Bytes make_poster(EncodeMonitor& /*monitor*/) {
     throw Error(ErrorCode::unsupported_media, "this back end makes no posters");
   }
+  /// Returns a JPEG file; see ThumbnailLayout.
+  virtual Bytes make_thumbnail_sheet(std::int64_t /*sheet_index*/, EncodeMonitor& /*monitor*/) {
+    throw Error(ErrorCode::unsupported_media, "this back end makes no thumbnails");
+  }
   /// Returns the fonts of the styled subtitles, each after its size as a big-endian integer of 32 bits.
   virtual Bytes collect_fonts() { throw Error(ErrorCode::unsupported_media, "this back end reads no fonts"); }
 };

@@ -16,12 +16,12 @@ class EncoderHost {
               SegmentJobQueue& queue, Duration run_ahead);
 
   std::vector<Json> describe_runs() const;
+  HostLoad get_load() const;
   /// Returns the load for the operator, which also counts the runs that get only spare capacity.
   HostLoad describe_load() const;
   std::int64_t count_blocked_runs() const { return runner_.count_blocked_runs(); }
 
  private:
-  HostLoad get_load() const;
   Task<AssignmentReply> handle_set_runs(RunAssignments assignments, RpcContext context);
   AssignmentReply apply_assignments(RunAssignments assignments, const HostId& caller);
   /// Returns the runs that are declined.

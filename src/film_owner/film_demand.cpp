@@ -33,11 +33,6 @@ void FilmDemand::apply_batch(const PlayheadBatch& batch) {
 }
 
 void FilmDemand::renew_preparation(const RenditionId& rendition) {
-  if (preparations_.empty()) {
-    const std::int64_t host_count = film_.options.pool_encoders ? std::ssize(film_.membership.get_hosts()) : 1;
-    preparation_.ranges = divide_preparation(film_.timeline.get_end(), host_count);
-    preparation_.concurrency = preparation_.ranges.size();
-  }
   if (preparations_.insert_or_assign(rendition, film_.loop.now() + preparation_lease).second) {
     record_cause({rendition}, {.name = "operator", .detail = "preparation was requested"});
   }
@@ -47,6 +42,27 @@ void FilmDemand::cancel_preparations(const std::string& detail) {
   for (const auto& [rendition, expires_at] : std::exchange(preparations_, {})) {
     record_cause({rendition}, {.name = "operator", .detail = detail});
   }
+}
+
+std::vector<RenditionId> FilmDemand::withdraw_idle_preparation() {
+  if (!idle_preparation_.renditions.empty() && has_transcode_demand()) {
+    idle_preparation_ = {};
+  }
+  if (!is_preparation_idle_ || preparation_ == idle_preparation_) {
+    return {};
+  }
+  is_preparation_idle_ = false;
+  prepared_ranges_.clear();
+  return std::exchange(preparation_, {}).renditions;
+}
+
+bool FilmDemand::has_transcode_demand() const {
+  return !preparations_.empty() ||
+         std::ranges::any_of(saved_.get_planned_renditions(), [this](const RenditionId& rendition) {
+           // A playhead that has just gone keeps its run until its cause is taken.
+           return needs_encoder(rendition) &&
+                  (!playheads_.list_positions(rendition, film_.loop.now()).empty() || saved_.has_positions(rendition));
+         });
 }
 
 void FilmDemand::expire_leases() {
@@ -90,13 +106,23 @@ std::map<RenditionId, PlacementCause> FilmDemand::take_causes() {
 }
 
 void FilmDemand::advance_preparation() {
-  preparation_.renditions.clear();
-  std::ranges::copy_if(saved_.get_video_renditions(), std::back_inserter(preparation_.renditions),
-                       [this](const RenditionId& rendition) { return preparations_.contains(rendition); });
+  is_preparation_idle_ = !idle_preparation_.renditions.empty();
+  if (preparations_.empty()) {
+    preparation_ = idle_preparation_;
+  } else {
+    if (std::exchange(preparation_.renditions, {}).empty()) {
+      const std::int64_t host_count = film_.options.pool_encoders ? std::ssize(film_.membership.get_hosts()) : 1;
+      preparation_.ranges = divide_preparation(film_.timeline.get_end(), host_count);
+      preparation_.concurrency = preparation_.ranges.size();
+    }
+    std::ranges::copy_if(saved_.get_video_renditions(), std::back_inserter(preparation_.renditions),
+                         [this](const RenditionId& rendition) { return preparations_.contains(rendition); });
+  }
   PreparedRanges ranges = plan_preparation(preparation_, std::bind_front(&SavedSegments::get_finished, &saved_));
   for (const RenditionId& rendition : saved_.get_video_renditions()) {
     if (ranges[rendition] != prepared_ranges_[rendition]) {
-      causes_.try_emplace(rendition, PlacementCause{.name = "operator", .detail = "preparation has advanced"});
+      causes_.try_emplace(rendition, PlacementCause{.name = is_preparation_idle_ ? "idle" : "operator",
+                                                    .detail = "preparation has advanced"});
     }
   }
   prepared_ranges_ = std::move(ranges);
@@ -132,6 +158,10 @@ void FilmDemand::renew_playhead(const PlayheadBatch& batch, const ViewerKey& vie
   if (lease.is_closed || (batch.edge == lease.withdrawn.edge && batch.edge != lease.newest.edge &&
                           playhead.statement.sequence == lease.withdrawn.playhead.statement.sequence)) {
     return;
+  }
+  if (const RenditionId& rendition = playhead.statement.rendition;
+      std::ranges::count(lease.played_renditions, rendition) == 0) {
+    film_.record_viewing(film_.record->id, lease.played_renditions.emplace_back(rendition));
   }
   const bool is_withdrawn = lease.newest.is_withdrawn_by(batch, playhead);
   if (is_withdrawn) {

@@ -18,6 +18,12 @@ class FilmDemand {
   /// Demands all of `rendition` with spare capacity, for a minute.
   void renew_preparation(const RenditionId& rendition);
   void cancel_preparations(const std::string& detail);
+  /// `task` has no renditions if there is none.
+  void set_idle_preparation(PreparationTask task) { idle_preparation_ = std::move(task); }
+  /// Ends the idle preparation if it must yield or has been replaced, and returns the renditions that had its runs.
+  std::vector<RenditionId> withdraw_idle_preparation();
+  /// Returns whether a playhead or an operator asks for a transcode.
+  bool has_transcode_demand() const;
   void expire_leases();
   /// Records that saved segments of `rendition`, of which `lost_index` is one, no longer exist.
   void record_loss(const RenditionId& rendition, SegmentIndex lost_index);
@@ -30,7 +36,7 @@ class FilmDemand {
   const PreparationTask& get_preparation() const { return preparation_; }
 
   const PlayheadTable& get_playheads() const { return playheads_; }
-  bool empty() const { return playheads_.empty() && preparations_.empty(); }
+  bool empty() const { return playheads_.empty() && preparations_.empty() && idle_preparation_.renditions.empty(); }
   /// Also true while an edge still renews a playhead that has been closed.
   bool has_leases() const { return !leases_.empty() || !preparations_.empty(); }
 
@@ -52,6 +58,7 @@ class FilmDemand {
     NewestPlayhead newest;
     /// Its edge may still renew it.
     NewestPlayhead withdrawn;
+    std::vector<RenditionId> played_renditions;
   };
 
   void renew_playhead(const PlayheadBatch& batch, const ViewerKey& viewer, Playhead playhead);
@@ -67,6 +74,9 @@ class FilmDemand {
   /// When the preparation of each rendition expires.
   std::map<RenditionId, TimePoint> preparations_;
   PreparationTask preparation_;
+  /// Whether `preparation_` is an earlier or the current `idle_preparation_`, and not an operator's.
+  bool is_preparation_idle_ = false;
+  PreparationTask idle_preparation_;
   /// The part of `preparation_` that is demanded.
   PreparedRanges prepared_ranges_;
   std::map<RenditionId, PlacementCause> causes_;

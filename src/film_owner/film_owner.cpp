@@ -162,6 +162,21 @@ NoMessage FilmOwner::adopt_runs(const RunHandover& handover) {
   return {};
 }
 
+Task<bool> FilmOwner::is_prepared(PreparationTask task) {
+  last_demand_at_ = film_.loop.now();
+  for (const RenditionId& rendition : task.renditions) {
+    co_await saved_.wait_for_listing(rendition, {task.ranges.front().begin, task.ranges.back().end},
+                                     film_.loop.now() + poll_duration);
+  }
+  co_return plan_preparation(task, std::bind_front(&SavedSegments::get_finished, &saved_)).empty();
+}
+
+bool FilmOwner::set_idle_preparation(PreparationTask task) {
+  demand_.set_idle_preparation(std::move(task));
+  request_update();
+  return !film_.stop.stop_requested() && !demand_.has_transcode_demand();
+}
+
 bool FilmOwner::is_idle() const {
   return !demand_.has_leases() && waiters_.empty() && film_.loop.now() >= last_demand_at_ + idle_timeout;
 }
@@ -191,6 +206,10 @@ void FilmOwner::request_update() {
 /// Plans the renditions that have a cause, and carries out the plan. Without a cause, no run changes.
 void FilmOwner::update_plan() {
   earliest_update_at_ = film_.loop.now() + pause_per_demand * std::ssize(placement_.get_runs());
+  // No other run inherits from these, or is resized for them.
+  for (const RenditionId& rendition : demand_.withdraw_idle_preparation()) {
+    placement_.replan_rendition(rendition, {}, {.name = "idle", .detail = "the film or its host has other work"});
+  }
   const std::map<RenditionId, PlacementCause> causes = demand_.take_causes();
   for (const RenditionId& rendition : saved_.get_planned_renditions()) {
     if (const auto cause = causes.find(rendition); cause != causes.end()) {

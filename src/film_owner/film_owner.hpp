@@ -33,6 +33,11 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
   Task<Json> prepare_film(std::vector<RenditionId> renditions) {
     return preparation_.renew_preparation(std::move(renditions));
   }
+  /// Returns whether no segment of `task` needs encoding.
+  Task<bool> is_prepared(PreparationTask task);
+  /// Has `task` carried out until the next call. It ends, and this returns false, once the film's transcodes have any
+  /// other demand.
+  bool set_idle_preparation(PreparationTask task);
   bool is_read_yielding(std::int64_t offset) { return readers_.is_read_yielding(offset); }
   void cancel_preparation() { preparation_.cancel_preparation(); }
 

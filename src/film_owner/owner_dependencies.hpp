@@ -23,6 +23,8 @@ struct OwnerDependencies {
   JobService& jobs;
   RunCosts costs;
   CoordinationOptions options;
+  /// Called when a viewing first plays a rendition. The OwnerService sets it.
+  std::function<void(const FilmId&, const RenditionId&)> record_viewing;
 
   /// Segments whose deadline is after this time are not encoded yet.
   TimePoint get_encoding_horizon() const { return loop.now() + options.run_ahead; }

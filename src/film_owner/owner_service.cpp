@@ -55,6 +55,11 @@ OwnerService::OwnerService(OwnerDependencies dependencies)
     : host_(std::move(dependencies)),
       catalogue_subscription_(host_.catalogue.subscribe(std::bind_front(&OwnerService::handle_catalogue_change, this))),
       membership_subscription_(host_.membership.subscribe([this] { handle_membership_change(); })) {
+  host_.record_viewing = [this](const FilmId& film, const RenditionId& rendition) {
+    FilmDemandHistory history = get_demand_history(film);
+    history.record_viewing(rendition, host_.loop.now());
+    histories_.insert(film, std::move(history), 1);
+  };
   register_film_method(update_playheads_method, &FilmOwner::update_playheads);
   register_film_method(wait_for_segment_method, &FilmOwner::wait_for_segment);
   register_film_method(recover_segment_method, &FilmOwner::recover_segment);
@@ -82,6 +87,16 @@ std::vector<Json> OwnerService::describe_local_runs() const {
     }
   }
   return runs;
+}
+
+std::shared_ptr<FilmOwner> OwnerService::open_owner(const std::shared_ptr<const FilmRecord>& film) {
+  if (!films_.contains(film->id) && find_film_owner(host_.membership, *film) == host_.rpc.get_local_host()) {
+    add_owner(film);
+  }
+  if (!films_.contains(film->id)) {
+    throw Error(ErrorCode::not_owner, fmt::format("film {} has another owner", film->id));
+  }
+  return films_.at(film->id).owner;
 }
 
 Json OwnerService::describe_films() const {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "core/lru_cache.hpp"
 #include "film_owner/film_owner.hpp"
+#include "planner/idle_plan.hpp"
 
 namespace playhead {
 
@@ -18,6 +20,12 @@ class OwnerService {
   bool has_viewers(const FilmId& film) const {
     return films_.contains(film) && !films_.at(film).owner->get_playheads().empty();
   }
+  /// Returns the viewings that this host has planned as the film's owner.
+  FilmDemandHistory get_demand_history(const FilmId& film) {
+    return histories_.find(film).value_or(FilmDemandHistory());
+  }
+  /// Returns the owner of `film`, whose timeline is complete. Throws ErrorCode::not_owner unless this host ranks first.
+  std::shared_ptr<FilmOwner> open_owner(const std::shared_ptr<const FilmRecord>& film);
   bool empty() const { return films_.empty() && handover_count_ == 0; }
 
  private:
@@ -55,6 +63,8 @@ class OwnerService {
   OwnerDependencies host_;
   std::map<FilmId, OwnedFilm> films_;
   std::function<bool(const FilmId&, std::int64_t)> is_read_yielding_;
+  static constexpr std::size_t maximum_history_count = 10'000;
+  LruCache<FilmId, FilmDemandHistory> histories_{maximum_history_count};
   std::int64_t handover_count_ = 0;
   Condition film_added_{host_.loop};
   Subscription catalogue_subscription_;

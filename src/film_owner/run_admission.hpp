@@ -8,7 +8,7 @@
 namespace playhead {
 
 /// What the owner knows about the film's swarm.
-struct SourceState {
+struct SourceQueries {
   /// Returns whether the source of a segment is known to be incomplete.
   std::function<bool(SegmentIndex)> lacks_source;
   /// Returns the swarm's throughput over the film's bitrate, or nullopt while it is unknown.
@@ -31,7 +31,7 @@ using SegmentFilter = std::function<bool(SegmentIndex)>;
 /// Estimates what one film's runs take of the encoders and of the swarm.
 class RunAdmission {
  public:
-  RunAdmission(const FilmContext& film, const SavedSegments& saved, SourceState source)
+  RunAdmission(const FilmContext& film, const SavedSegments& saved, SourceQueries source)
       : film_(film), saved_(saved), source_(std::move(source)) {}
 
   /// Prefers `costs`, which a host that encodes the film has measured, to this host's estimates.
@@ -73,7 +73,7 @@ class RunAdmission {
 
   const FilmContext& film_;
   const SavedSegments& saved_;
-  SourceState source_;
+  SourceQueries source_;
   std::optional<EncodingCosts> measured_costs_;
 };
 

@@ -2,7 +2,7 @@
 
 namespace playhead {
 
-RunPlacement::RunPlacement(FilmContext& film, const SavedSegments& saved, SourceState source)
+RunPlacement::RunPlacement(FilmContext& film, const SavedSegments& saved, SourceQueries source)
     : film_(film),
       saved_(saved),
       table_(film, saved),

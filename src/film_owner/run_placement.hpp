@@ -15,7 +15,7 @@ enum class RetryHost { any, same, other };
 /// begins to wait for it, so that it is admitted like a new one. Each such change is logged with its cause.
 class RunPlacement {
  public:
-  RunPlacement(FilmContext& film, const SavedSegments& saved, SourceState source);
+  RunPlacement(FilmContext& film, const SavedSegments& saved, SourceQueries source);
 
   /// See RunTable.
   void replan_rendition(const RenditionId& rendition, std::span<const SegmentDemand> demands,

@@ -1,8 +1,10 @@
 #pragma once
 
+#include "catalogue/catalogue.hpp"
 #include "core/segment_key.hpp"
 #include "encoder/backend.hpp"
 #include "jobs/segment_job.hpp"
+#include "media/thumbnails.hpp"
 #include "net/rpc/rpc.hpp"
 
 // The calls to a host's JobService.
@@ -10,6 +12,10 @@ namespace playhead {
 
 inline SegmentKey make_poster_key(const FilmId& film, const ProfileId& profile) {
   return {{film, profile, poster_rendition}, init_segment_index};
+}
+
+inline SegmentKey make_thumbnail_key(const FilmSummary& film, std::int64_t sheet_index) {
+  return {film.make_track(make_thumbnail_rendition(sheet_index)), init_segment_index};
 }
 
 /// Returns an object that is made once per film, such as its poster, once it is saved. The work outlasts the call, so

@@ -104,6 +104,8 @@ class Library {
   virtual Task<std::map<FilmId, SourceStatus>> fetch_statuses(std::vector<FilmId> films) = 0;
   /// Returns the reachable hosts with a whole copy of a film that this host owns; none unless the film is kept.
   virtual std::vector<HostId> list_whole_holders(const FilmId& /*film*/) const { return {}; }
+  /// Returns the films for which list_whole_holders() is not empty.
+  virtual std::vector<FilmId> list_whole_films() const { return {}; }
   /// Returns the number of films of which this host has pinned chunks that too few hosts have which are not draining.
   /// A film whose owner does not answer counts. The trash does not.
   virtual Task<std::int64_t> count_films_awaiting_copies() { co_return 0; }

@@ -86,6 +86,16 @@ std::vector<HostId> LibraryKeeper::list_whole_holders(const FilmId& film) const 
   return holders;
 }
 
+std::vector<FilmId> LibraryKeeper::list_whole_films() const {
+  std::vector<FilmId> films;
+  for (const auto& [film, view] : films_) {
+    if (!list_whole_holders(film).empty()) {
+      films.push_back(film);
+    }
+  }
+  return films;
+}
+
 LibrarySummary LibraryKeeper::summarize_owned_films() const {
   LibraryFilms owned_films;
   for (const auto& [id, film] : films_) {

@@ -29,6 +29,7 @@ class LibraryKeeper final : public Library {
     return fetch_owners_statuses(context_, std::move(films));
   }
   std::vector<HostId> list_whole_holders(const FilmId& film) const override;
+  std::vector<FilmId> list_whole_films() const override;
   Task<std::int64_t> count_films_awaiting_copies() override {
     return playhead::count_films_awaiting_copies(context_, store_);
   }

@@ -93,6 +93,17 @@ std::optional<SegmentKey> SegmentTable::select_for_eviction(Content content) {
   return std::nullopt;
 }
 
+std::int64_t SegmentTable::sum_unused_bytes(Content content, std::int64_t use_clock, std::int64_t limit) const {
+  std::int64_t size = 0;
+  for (const auto& [use_time, entry] : get_pool(content).use_order) {
+    if (use_time >= use_clock || size >= limit) {
+      break;
+    }
+    size += entry.size;
+  }
+  return size;
+}
+
 bool SegmentTable::was_evicted(const SegmentKey& key) const {
   const auto evicted = evicted_segments_.find(key.track);
   return evicted && (*evicted)->contains(key.index);

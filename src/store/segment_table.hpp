@@ -34,6 +34,12 @@ class SegmentTable {
   /// passed over are marked as used.
   std::optional<SegmentKey> select_for_eviction(Content content);
 
+  /// Returns a value that is above that of every use so far, and not above that of any later one.
+  std::int64_t get_use_clock() const { return next_use_time_; }
+  /// Returns the size of the segments that have not been used since get_use_clock() returned `use_clock`. It stops
+  /// counting at `limit`.
+  std::int64_t sum_unused_bytes(Content content, std::int64_t use_clock, std::int64_t limit) const;
+
   /// Returns whether select_for_eviction() has returned `key` since it was last added. Only recent tracks are known.
   bool was_evicted(const SegmentKey& key) const;
 

@@ -281,6 +281,7 @@ def make_busy_slots(cpu_times_s):
         ("run_not_logged", [make_begin(6, run_id="other")]),
         ("run_repositioned", [make_begin(6, index=4)]),
         ("run_repositioned", [make_part(3, "created", stripes=[[4, 5]]), make_begin(6, index=4)]),
+        ("change_without_cause", [make_change(100, cause="idle", action="cancelled")]),
         ("change_without_cause", [make_part(100, "created", stripes=[[4, 5]])]),
         ("run_repositioned", make_second_dispatch()),
         ("run_repositioned", make_second_dispatch(8)),

@@ -5,6 +5,7 @@
 #include "coordination/prepared_film_checker.hpp"
 #include "coordination/rpc_owner_client.hpp"
 #include "encoder_host/encoder_host.hpp"
+#include "film_owner/idle_preparer.hpp"
 #include "film_owner/owner_service.hpp"
 
 namespace playhead {
@@ -21,16 +22,17 @@ struct Coordination::Roles {
         encoder_budget(jobs.get_queue().get_slot_count()),
         rpc(transport, fleet),
         encoder_host(loop, rpc, fleet, catalogue, indexes, jobs.get_queue(), options.run_ahead),
-        owner_service({loop,
-                       rpc,
-                       fleet,
-                       catalogue,
-                       segments,
-                       source_manager,
-                       indexes,
-                       jobs,
-                       {std::bind_front(&SegmentJobQueue::estimate_cost, &jobs.get_queue())},
-                       options}),
+        dependencies({loop,
+                      rpc,
+                      fleet,
+                      catalogue,
+                      segments,
+                      source_manager,
+                      indexes,
+                      jobs,
+                      {std::bind_front(&SegmentJobQueue::estimate_cost, &jobs.get_queue())},
+                      options}),
+        owner_service(dependencies),
         owner_client(loop, rpc, fleet, catalogue, segments),
         preparations(loop, rpc.get_local_host(), fleet, catalogue, owner_client),
         prepared_films(loop, rpc.get_local_host(), fleet, catalogue, segments) {}
@@ -39,10 +41,12 @@ struct Coordination::Roles {
   std::size_t encoder_budget;
   MonitoredRpc rpc;
   EncoderHost encoder_host;
+  OwnerDependencies dependencies;
   OwnerService owner_service;
   RpcOwnerClient owner_client;
   PreparationRunner preparations;
   PreparedFilmChecker prepared_films;
+  std::optional<IdlePreparer> idle_preparer;
 };
 
 Coordination::Coordination(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue,
@@ -72,6 +76,14 @@ Json Coordination::describe_host() const {
 }
 
 bool Coordination::has_viewers(const FilmId& film) const { return roles_->owner_service.has_viewers(film); }
+
+void Coordination::start_idle_preparation(IdleResources resources) {
+  if (roles_->dependencies.options.prepare_when_idle) {
+    roles_->idle_preparer.emplace(roles_->dependencies, roles_->owner_service, std::move(resources), [this] {
+      return roles_->encoder_host.get_load().run_count > 0 || !roles_->preparations.describe_preparations().empty();
+    });
+  }
+}
 
 Task<> Coordination::drain() {
   EventLoop& loop = roles_->rpc.get_loop();

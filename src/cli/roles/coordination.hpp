@@ -12,6 +12,8 @@
 
 namespace playhead {
 
+struct IdleResources;
+
 /// One host's part in turning playheads into segments: the edge's client of film owners, the owner of the films that
 /// rank this host first, and the encoder host. The constructor registers their RPC methods.
 class Coordination {
@@ -32,6 +34,9 @@ class Coordination {
 
   /// Returns whether this host owns `film` and knows a playhead of it.
   bool has_viewers(const FilmId& film) const;
+
+  /// Lets this host prepare its kept films while it is idle, if the options allow it.
+  void start_idle_preparation(IdleResources resources);
 
   /// Moves this host's films and runs to other hosts. Call it once the membership shows this host as draining.
   Task<> drain();

@@ -8,6 +8,7 @@
 #include "core/log.hpp"
 #include "core/unicode.hpp"
 #include "edge/admin/poster_api.hpp"
+#include "edge/admin/thumbnail_api.hpp"
 #include "indexing/film_importer.hpp"
 #include "indexing/indexing_status.hpp"
 #include "indexing/move_indexer.hpp"
@@ -47,6 +48,9 @@ Json describe_film_record(const FilmRecord& film) {
     description["index_state"] = film.index_corrections.empty() ? unchanged_state : "corrected";
     description["poster_url"] =
         fmt::format("/v1/films/{}/poster{}{}", film.id, film.poster_digest.empty() ? "" : "?v=", film.poster_digest);
+    if (Json thumbnails = describe_thumbnails(film); !thumbnails.is_null()) {
+      description["thumbnails"] = std::move(thumbnails);
+    }
     const std::map<RenditionId, std::string> labels = make_track_labels(film.info);
     for (const Rendition& rendition : film.info.renditions) {
       Json entry = rendition;

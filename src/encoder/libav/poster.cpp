@@ -2,10 +2,15 @@
 
 #include <numeric>
 
+extern "C" {
+#include <libavutil/imgutils.h>
+}
+
 #include "encoder/libav/codec.hpp"
 #include "encoder/libav/frame_converter.hpp"
 #include "encoder/libav/frame_selector.hpp"
 #include "encoder/libav/settings.hpp"
+#include "media/thumbnails.hpp"
 
 namespace playhead {
 namespace {
@@ -24,6 +29,43 @@ Frame convert_frame(const AVFrame& frame, int display_width, int display_height,
   converter.convert_frame(frame);
   converter.flush();
   return output;
+}
+
+/// Returns the segment at `position_s`, or an earlier one that begins with a keyframe.
+SegmentIndex find_keyframe_segment(const Timeline& timeline, double position_s) {
+  const SegmentIndex index = timeline.find_segment(position_s);
+  return timeline.get_seek_points().empty() ? index : timeline.find_preceding_seek_point(index);
+}
+
+/// Returns the segment's first frame for a display of `width` by `height`.
+Frame decode_picture(const SegmentContext& segment, int width, int height, EncodeMonitor& monitor,
+                     double progress = 0) {
+  FrameSelector selector(segment, {DecodingMode::concealing}, nullptr, [&] { monitor.report_progress(progress); });
+  return convert_frame(selector.select_frame(segment.get_frames().begin), width, height,
+                       get_orientation(segment.demuxer.get_video_stream()));
+}
+
+Frame make_black_sheet(const ThumbnailLayout& thumbnails) {
+  Frame sheet(av_frame_alloc());
+  sheet->format = AV_PIX_FMT_YUV420P;
+  sheet->width = thumbnails.width * ThumbnailLayout::column_count;
+  sheet->height = thumbnails.height * ThumbnailLayout::row_count;
+  check_libav_call(av_frame_get_buffer(sheet.get(), 0), "allocate a sheet of thumbnails");
+  const std::array<std::ptrdiff_t, 4> line_sizes{sheet->linesize[0], sheet->linesize[1], sheet->linesize[2]};
+  av_image_fill_black(sheet->data, line_sizes.data(), AV_PIX_FMT_YUV420P, AVCOL_RANGE_MPEG, sheet->width,
+                      sheet->height);
+  return sheet;
+}
+
+void draw_tile(const AVFrame& picture, int tile_index, AVFrame& sheet) {
+  for (int plane = 0; plane < 3; ++plane) {
+    const int width = plane == 0 ? picture.width : picture.width / 2;
+    const int height = plane == 0 ? picture.height : picture.height / 2;
+    const int offset = tile_index / ThumbnailLayout::column_count * height * sheet.linesize[plane] +
+                       tile_index % ThumbnailLayout::column_count * width;
+    av_image_copy_plane(sheet.data[plane] + offset, sheet.linesize[plane], picture.data[plane], picture.linesize[plane],
+                        width, height);
+  }
 }
 
 double measure_mean_luma(const AVFrame& frame) {
@@ -83,18 +125,35 @@ Bytes make_poster_from_film(Demuxer& demuxer, const SourceLayout& layout, const 
   const Rendition& video = info.renditions.front();
   Frame frame;
   for (const double fraction : {0.15, 0.3, 0.45}) {
-    const SegmentIndex index = timeline.find_segment(fraction * timeline.get_duration_s());
-    const SegmentContext segment{
-        demuxer, layout, timeline,
-        timeline.get_seek_points().empty() ? index : timeline.find_preceding_seek_point(index)};
-    FrameSelector selector(segment, {DecodingMode::concealing}, nullptr, [&monitor] { monitor.report_progress(0); });
-    frame = convert_frame(selector.select_frame(segment.get_frames().begin), video.width, video.height,
-                          get_orientation(demuxer.get_video_stream()));
+    const SegmentIndex index = find_keyframe_segment(timeline, fraction * timeline.get_duration_s());
+    frame = decode_picture({demuxer, layout, timeline, index}, video.width, video.height, monitor);
     if (measure_mean_luma(*frame) >= minimum_mean_luma) {
       break;
     }
   }
   return encode_jpeg(*frame);
+}
+
+Bytes make_thumbnail_sheet(Demuxer& demuxer, const SourceLayout& layout, const FilmInfo& info, std::int64_t sheet_index,
+                           const std::function<void()>& release_source, EncodeMonitor& monitor) {
+  const ThumbnailLayout thumbnails(info);
+  const Frame sheet = make_black_sheet(thumbnails);
+  const std::int64_t first = sheet_index * ThumbnailLayout::sheet_size;
+  for (int tile = 0; tile < ThumbnailLayout::sheet_size && first + tile < thumbnails.count; ++tile) {
+    const double middle_s = (static_cast<double>(first + tile) + 0.5) * ThumbnailLayout::interval_s;
+    release_source();
+    try {
+      const Frame picture =
+          decode_picture({demuxer, layout, info.timeline, find_keyframe_segment(info.timeline, middle_s)},
+                         thumbnails.width, thumbnails.height, monitor, 1.0 * tile / ThumbnailLayout::sheet_size);
+      draw_tile(*picture, tile, *sheet);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::source_damaged) {
+        throw;
+      }
+    }
+  }
+  return encode_jpeg(*sheet);
 }
 
 }  // namespace playhead

@@ -103,6 +103,13 @@ class X264FilmEncoder final : public FilmEncoder {
     return make_poster_from_film(demuxer_, layout_, media_.info, monitor);
   }
 
+  Bytes make_thumbnail_sheet(std::int64_t sheet_index, EncodeMonitor& monitor) override {
+    require_transcodable_video();
+    cache_.set_reads_in_bulk(false);
+    return playhead::make_thumbnail_sheet(
+        demuxer_, layout_, media_.info, sheet_index, [this] { cache_.clear(); }, monitor);
+  }
+
   Bytes collect_fonts() override {
     cache_.clear();
     cache_.set_reads_in_bulk(true);

@@ -8,6 +8,7 @@
 #include "encoder/worker/resource_guard.hpp"
 #include "media/container/index/indexer.hpp"
 #include "media/container/scan/source_scan.hpp"
+#include "media/thumbnails.hpp"
 
 namespace playhead {
 namespace {
@@ -100,6 +101,9 @@ class OpenFilms {
 
 RenditionBytes make_outputs(FilmEncoder& encoder, const EncodeRequest& request, EncodeMonitor& monitor) {
   const RenditionId& id = request.key.track.rendition;
+  if (const std::optional<std::int64_t> sheet_index = find_thumbnail_sheet(id)) {
+    return {{id, encoder.make_thumbnail_sheet(*sheet_index, monitor)}};
+  }
   if (is_film_resource(id)) {
     return {{id, id == poster_rendition ? encoder.make_poster(monitor) : encoder.collect_fonts()}};
   }

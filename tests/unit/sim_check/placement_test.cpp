@@ -111,6 +111,15 @@ TEST_F(PlacementTest, AFaultIsACauseOnlyIfItWasInjected) {
   EXPECT_THAT(count_violations(), IsEmpty());
 }
 
+TEST_F(PlacementTest, IdlePreparationIsACauseOnlyForItsOwnRuns) {
+  const Json idle_run = {{"run_id", "idle"}, {"rendition", "720p"}, {"cause", "idle"}};
+  add_placement(20, idle_run);
+  encode_segment(21, 0, idle_run);
+  EXPECT_THAT(count_violations(), IsEmpty());
+  add_placement(22, {{"cause", "idle"}, {"action", "resized"}, {"end_index", 50}});
+  expect_violation("displaced a run");
+}
+
 /// Host 1 makes segments 1, 2, 5 and 6 of run "a".
 class SplitPlacementTest : public PlacementTest {
  protected:
