@@ -5,6 +5,7 @@ install(DIRECTORY ${PROJECT_BINARY_DIR}/share/playhead DESTINATION share)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION share/doc/playhead)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/playhead)
 install(FILES alerts.yml nginx.conf prometheus.yml DESTINATION share/doc/playhead/packaging)
+install(PROGRAMS arr-hook DESTINATION share/doc/playhead/packaging)
 
 set(config_file ${CMAKE_CURRENT_BINARY_DIR}/playhead.toml)
 add_custom_command(OUTPUT ${config_file} COMMAND playhead config --data-dir /var/lib/playhead > ${config_file}

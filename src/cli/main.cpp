@@ -5,6 +5,16 @@
 namespace playhead {
 namespace {
 
+/// Returns them in reverse order, as CLI11 takes them. It would read the path "[Group] Show [1080p]" as a list.
+std::vector<std::string> list_arguments(int argc, char** argv) {
+  std::vector<std::string> arguments(argv + std::min(argc, 1), argv + argc);
+  for (std::string& argument : arguments) {
+    argument.insert(0, arguments.front() == "add" && argument.starts_with('[') ? "./" : "");
+  }
+  std::ranges::reverse(arguments);
+  return arguments;
+}
+
 int run_command(int argc, char** argv) {
   CLI::App app("An HLS proxy that plays films from BitTorrent swarms", "playhead");
   app.set_version_flag("--version", PLAYHEAD_VERSION);
@@ -20,7 +30,7 @@ int run_command(int argc, char** argv) {
   add_retire_command(app);
   add_fleet_commands(app);
   try {
-    app.parse(argc, argv);
+    app.parse(list_arguments(argc, argv));
     return EXIT_SUCCESS;
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();

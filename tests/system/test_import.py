@@ -7,12 +7,14 @@ import math
 import os
 import random
 import shutil
+import subprocess
 from contextlib import closing
+from pathlib import Path
 
 import libtorrent
 import pytest
 
-from harness import get_error_code, make_sample_film, make_synthetic_film, run_command, wait_until
+from harness import get_binary, get_error_code, make_sample_film, make_synthetic_film, run_command, wait_until
 from harness.commands import get_output, run_on_host
 from harness.disk_faults import get_source, list_chunk_files
 from harness.local_films import list_films, make_command, read_film_files, vary_film, write_tree
@@ -137,6 +139,31 @@ def test_episodes_get_their_series_from_the_directories_and_sort_by_number(host,
     for film, number in zip(films.values(), (1, 2, 10)):
         assert [film[name] for name in ("series", "season", "episode")] == ["The Show", 2, number]
         assert film["external_ids"] == {"tvdb": "7"}
+
+
+def test_a_relative_path_may_look_like_a_list_or_a_command(host, video, tmp_path, monkeypatch):
+    names = ["[Group] Show, A [1080p]", "list"]
+    monkeypatch.chdir(write_tree(tmp_path, {f"{name}/{len(name)}.mkv": vary_film(video, len(name)) for name in names}))
+    assert [entry["outcome"] for entry in add_paths(host, *names).values()] == ["added", "added"]
+
+
+def test_the_hook_adds_what_radarr_and_sonarr_import(host, video, tmp_path):
+    write_tree(tmp_path, {"a/a.mkv": vary_film(video, 1), "b/b.mkv": vary_film(video, 2)})
+    variables = {"PLAYHEAD_SERVER": host.url, "PLAYHEAD_TOKEN": host.make_token("admin")}
+    variables["PATH"] = f"{get_binary('playhead').parent}:{os.environ['PATH']}"
+    movie = {"moviefile_path": tmp_path / "a/a.mkv", "movie_title": "-$(x) 'A'", "movie_year": "1949"}
+    movie |= {"movie_imdbid": "", "movie_tmdbid": "1092"}
+    episode = {"episodefile_path": tmp_path / "b/b.mkv", "series_title": "Show", "series_tvdbid": "7"}
+    episode |= {"episodefile_seasonnumber": "0", "episodefile_episodenumbers": "3,4"}
+    for program, values in (("radarr", movie), ("sonarr", episode)):
+        for event in ("Test", "Grab", "Download"):
+            own = {f"{program}_{name}": value for name, value in (values | {"eventtype": event}).items()}
+            subprocess.run([Path(__file__).parents[2] / "packaging/arr-hook"], env=variables | own, check=True)
+
+    films = list_films(host)
+
+    assert (films["-$(x) 'A' (1949)"]["year"], films["-$(x) 'A' (1949)"]["external_ids"]) == (1949, {"tmdb": "1092"})
+    assert [films["b"][name] for name in ("series", "season", "episode")] == ["Show", 0, 3]
 
 
 def test_an_upload_resumes_after_the_command_and_a_host_are_killed(environment, large_film, tmp_path):

@@ -5,6 +5,7 @@ import pytest
 from harness import make_synthetic_film, send_request, wait_until
 from harness.browser import DEVICES, X264_CONFIG, get_host_pids, run_scenario
 from harness.commands import get_output, run_on_host
+from harness.local_films import list_films, read_film_files, write_tree
 
 pytestmark = pytest.mark.parametrize("device", DEVICES)
 SIMULATED_CONFIG = {"encoder.simulated_cost": "sleep", "owner.prefetch_whole_film": False}
@@ -37,6 +38,23 @@ def test_films_are_added_renamed_and_removed_and_those_not_ready_have_causes(env
     failure_cause, _ = run_scenario("operator.manageLibrary", host, None, device=device, **parameters)
     assert failure_cause.lower() == "the file is not in a container format that ffmpeg recognizes"
     assert [film["title"] for film in host.call_api("GET", "/v1/films")["films"]] == ["A <b>new</b> title", "Unshared"]
+
+
+def test_files_are_uploaded_once_and_a_poster_is_replaced(host, tmp_path, device):
+    video = make_synthetic_film(tmp_path / "video.mkv", duration_s=60, size_bytes=10_000_000).path.read_bytes()
+    files = {"Film.mkv": video, "Film.en.srt": b"1\n00:00:01,000 --> 00:00:02,000\nHello\n"}
+    others = {"Film.nfo": b"<movie><title>&lt;b>Film&lt;/b></title><year>1949</year></movie>"}
+    others |= {"Empty.mkv": b"", "Notes.mkv": b"This is not a film.\n" * 10_000}
+    write_tree(tmp_path, files | others | {"again/Renamed.mkv": video, "image.jpg": b"\xff\xd8\xff"})
+    parameters = {"directory": str(tmp_path / "again"), "poster_path": str(tmp_path / "image.jpg")}
+    paths = [str(tmp_path / name) for name in files | others]
+
+    run_scenario("operator.uploadFilms", host, None, device=device, paths=paths, **parameters)
+
+    (film,) = list_films(host).values()
+    assert film["source"]["state"] == "kept" and read_film_files(host, film["film_id"]) == files
+    assert host.send_request("GET", film["poster_url"]).content == b"\xff\xd8\xff"
+    assert "present" in run_on_host(host, "add", tmp_path / "again").stderr.split("\n")[0]
 
 
 def test_film_is_released_kept_and_prepared(environment, device):

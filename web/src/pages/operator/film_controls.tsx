@@ -1,4 +1,5 @@
 import type { JSX } from "preact";
+import { useRef } from "preact/hooks";
 
 import { getFilmPath, type FleetClient } from "../../library/fleet_client.js";
 import { formatShare } from "../shared/format.js";
@@ -16,7 +17,7 @@ interface Progress {
   total_count: number;
 }
 
-function ProgressBar({ label, value, limit }: { label: string; value: number; limit: number }): JSX.Element {
+export function ProgressBar({ label, value, limit }: { label: string; value: number; limit: number }): JSX.Element {
   const style = { "--value": formatShare(value, limit) };
   return (
     <div class="bar" role="progressbar" aria-label={label} aria-valuenow={value} aria-valuemax={limit} style={style} />
@@ -109,13 +110,21 @@ export function FilmActions({ film, renditions = [], onChange, onRemoved }: Film
   const path = getFilmPath(film_id);
   const cancelPreparation = (fleet: FleetClient): Promise<unknown> =>
     fleet.callApi(`${path}/prepare`, { method: "DELETE" });
+  const posterInput = useRef<HTMLInputElement>(null);
+  const replacePoster = ({ currentTarget: input }: { currentTarget: HTMLInputElement }): void => {
+    const body = input.files?.[0];
+    input.value = "";
+    if (body) {
+      run((fleet) => fleet.callApi(`${path}/poster`, { method: "PUT", body }).finally(onChange));
+    }
+  };
   // The rows of a list may move just before a tap.
   const confirmInList = (question: string): boolean => onRemoved !== undefined || confirm(question);
   const actions: Record<string, (fleet: FleetClient) => Promise<unknown>> = {};
   if (film.state === "ready" && source?.state === "not_kept" && !source.is_at_risk) {
     actions.Keep = async (fleet) =>
       confirmInList(`Keep “${title}”?`) && fleet.callApi(`${path}/keep`, { method: "PUT" });
-  } else if (film.state === "ready" && source) {
+  } else if (film.state === "ready" && source && !film.is_upload) {
     actions.Release = async (fleet) =>
       confirm(`Release “${title}”? Its source moves to the trash. Once it leaves that, the film needs its swarm.`) &&
       fleet.callApi(`${path}/keep`, { method: "DELETE" });
@@ -152,6 +161,21 @@ export function FilmActions({ film, renditions = [], onChange, onRemoved }: Film
           {label}
         </button>
       ))}
+      {onRemoved && film.state === "ready" && (
+        <>
+          <button disabled={isRunning} onClick={() => posterInput.current?.click()}>
+            Replace poster
+          </button>
+          <input
+            ref={posterInput}
+            type="file"
+            name="poster"
+            accept="image/jpeg,image/png,image/webp"
+            hidden
+            onChange={replacePoster}
+          />
+        </>
+      )}
       <ActionFailure error={error} />
     </div>
   );

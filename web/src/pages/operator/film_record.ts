@@ -18,11 +18,14 @@ export type FilmRecord = Film & {
   /** Set until the preparation is complete or cancelled. */
   preparation?: { renditions: string[]; failure: ErrorBody | null };
   prepared_renditions?: string[];
+  /** The film has no swarm, so it cannot be released. */
+  is_upload?: boolean;
+  release?: { label: string };
 };
 
-export function describeFilm(film: Film): string {
+export function describeFilm(film: FilmRecord): string {
   return film.state === "ready"
-    ? `${formatTime(film.duration_s)} · ${Math.max(...film.renditions.map(({ height }) => height))}p`
+    ? `${formatTime(film.duration_s)} · ${film.release?.label ?? ""}`
     : (film.failure?.message ?? film.indexing?.message ?? "");
 }
 

@@ -10,6 +10,7 @@ import { FilmPanel } from "./film_panel.js";
 import { describeFilm, type FilmRecord } from "./film_record.js";
 import { Legend } from "./film_timeline.js";
 import { RemovedFilmTable } from "./removed_films.js";
+import { UploadForm } from "./upload_form.js";
 
 const STATE_SEVERITIES = { ready: "ok", indexing: "info", failed: "warning" };
 const REMOVED_STATE = "removed";
@@ -51,6 +52,7 @@ function FilmTable({ state }: { state: string }): JSX.Element {
   return (
     <>
       <AddFilmForm onAdded={list.reload} />
+      <UploadForm onAdded={list.reload} />
       <div class="toolbar">
         <StateField state={state} />
         {list.searchField}

@@ -72,6 +72,23 @@ export async function manageLibrary(driver, { torrent_paths, magnet }) {
   return causes;
 }
 
+export async function uploadFilms(driver, { paths, directory, poster_path }) {
+  const { page } = driver;
+  const form = "[aria-label='Upload films']";
+  await driver.openOperatorPage("library");
+  await (await page.waitForSelector("input[name=videos]")).uploadFile(...paths);
+  await driver.waitForText("Skipped Empty.mkv: it is empty.", form);
+  await driver.waitForText("Added <b>Film</b> (1949).", form);
+  await driver.waitForText("Notes.mkv was not added", form);
+  await driver.saveScreenshot("uploaded");
+  await (await page.waitForSelector("input[name=directory]")).uploadFile(directory);
+  await driver.waitForText("The library already has <b>Film</b> (1949).", form);
+  await driver.press("[aria-label=Library] a");
+  const reply = page.waitForResponse((response) => response.request().method() === "PUT");
+  await (await page.waitForSelector("input[name=poster]")).uploadFile(poster_path);
+  await reply;
+}
+
 export async function keepAndPrepareFilm(driver) {
   const { page } = driver;
   await driver.openOperatorPage("library");

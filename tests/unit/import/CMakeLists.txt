@@ -1,0 +1,1 @@
+playhead_add_test(import playhead_import)

@@ -1,0 +1,86 @@
+#include "import/upload_plan.hpp"
+
+#include <gtest/gtest.h>
+
+namespace playhead {
+namespace {
+
+using Films = std::map<std::string, std::vector<std::string>>;
+
+/// Returns the paths of each film's files and .nfo files by its name, and those of the skipped files under "". A path
+/// that ends with '!' is of a small video.
+Films plan_paths(const std::vector<std::string>& paths, Selection selection = Selection::contained) {
+  ReleaseFiles files;
+  for (const std::string& path : paths) {
+    files.push_back({static_cast<int>(files.size()), path.substr(0, path.find('!')), 1000});
+    files.back().size *= guess_file_kind(files.back()) == FileKind::video && !path.ends_with('!') ? 1000 : 1;
+  }
+  const UploadPlan plan = plan_upload(files, std::vector(files.size(), selection));
+  Films films;
+  for (const PlannedFilm& film : plan.films) {
+    std::ranges::transform(film.files, std::back_inserter(films[film.name]), &PlannedFile::path);
+    for (const int index : film.nfo_indexes) {
+      films[film.name].push_back(files.at(index).path.filename());
+    }
+  }
+  for (const SkippedFile& skipped : plan.skipped) {
+    films[""].push_back(files.at(skipped.index).path);
+  }
+  return films;
+}
+
+TEST(UploadPlanTest, FilmsThatShareADirectoryTakeOnlyFilesWithTheirNames) {
+  EXPECT_EQ(plan_paths({"/m/Alien.mkv", "/m/Alien 3.mkv", "/m/Alien 3.en.srt", "/m/Alien.srt", "/m/English.srt",
+                        "/m/Alien-poster.jpg", "/m/folder.jpg", "/m/Alien 3.nfo", "/m/movie.nfo"}),
+            (Films{{"Alien", {"Alien.mkv", "Alien.srt", "Alien-poster.jpg"}},
+                   {"Alien 3", {"Alien 3.mkv", "Alien 3.en.srt", "Alien 3.nfo"}},
+                   {"", {"/m/English.srt", "/m/folder.jpg", "/m/movie.nfo"}}}));
+}
+
+TEST(UploadPlanTest, AFilmInItsOwnDirectoryTakesItsNameAndItsFiles) {
+  EXPECT_EQ(plan_paths({"/Film (1999)/t00.mkv", "/Film (1999)/Subs/2_English.srt", "/Film (1999)/Other/a.srt",
+                        "/Film (1999)/grp.nfo", "/Film (1999)/t00-sample.mkv!", "/Film (1999)/Extras/Talk.mkv!"}),
+            (Films{{"Film (1999)", {"t00.mkv", "Subs/2_English.srt", "grp.nfo"}},
+                   {"", {"/Film (1999)/Other/a.srt", "/Film (1999)/t00-sample.mkv", "/Film (1999)/Extras/Talk.mkv"}}}));
+}
+
+TEST(UploadPlanTest, ATitleMayLookLikeAnExtraOrAnEpisode) {
+  for (const auto& [name, files] :
+       plan_paths({"/m/Trailer Park.mkv!", "/m/Proof.mkv!", "/m/12 Angry Men.mkv", "/m/300.mkv"})) {
+    EXPECT_EQ(files, std::vector{name + ".mkv"});
+  }
+  EXPECT_EQ(plan_paths({"/m/A.mkv", "/m/sample.mkv!", "/m/video.bin"}, Selection::named).size(), 3);
+}
+
+TEST(UploadPlanTest, NumberedFilesAreTheEpisodesOfTheirDirectory) {
+  EXPECT_EQ(plan_paths({"/Show {tvdb-7}/Season 2/01 - One.mkv", "/Show {tvdb-7}/tvshow.nfo",
+                        "/Show {tvdb-7}/poster.jpg", "/Anime/1.mkv", "/Anime/2.mkv", "/Anime/Subs/Episode 2.srt"}),
+            (Films{{"Show S02E01 One {tvdb-7}", {"01 - One.mkv", "poster.jpg", "tvshow.nfo"}},
+                   {"Anime - 01", {"1.mkv"}},
+                   {"Anime - 02", {"2.mkv", "Subs/Episode 2.srt"}}}));
+}
+
+TEST(UploadPlanTest, ADiscIsOneFilm) {
+  EXPECT_EQ(plan_paths({"/Dvd/VIDEO_TS/VTS_01_1.VOB", "/Dvd/VIDEO_TS/VTS_01_2.VOB", "/Dvd/VIDEO_TS/VTS_02_1.VOB!",
+                        "/Disc/BDMV/STREAM/00001.m2ts!", "/Disc/BDMV/STREAM/00002.m2ts"}),
+            (Films{{"Dvd", {"VTS_01_1.VOB", "VTS_01_2.VOB"}},
+                   {"Disc", {"00002.m2ts"}},
+                   {"", {"/Dvd/VIDEO_TS/VTS_02_1.VOB", "/Disc/BDMV/STREAM/00001.m2ts"}}}));
+}
+
+TEST(UploadPlanTest, EachFilmOfALargeDirectoryGetsItsSubtitles) {
+  std::vector<std::string> paths{"/m/orphan.srt"};
+  for (int number = 0; number < 1000; ++number) {
+    paths.push_back(fmt::format("/m/Film {} (1999).mkv", number));
+    paths.push_back(fmt::format("/m/Film {} (1999).en.srt", number));
+  }
+  Films films = plan_paths(paths);
+  EXPECT_EQ(films.extract("").mapped(), std::vector<std::string>{"/m/orphan.srt"});
+  EXPECT_EQ(films.size(), 1000);
+  for (const auto& [name, files] : films) {
+    EXPECT_EQ(files, (std::vector{name + ".mkv", name + ".en.srt"}));
+  }
+}
+
+}  // namespace
+}  // namespace playhead
