@@ -82,6 +82,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [The generation register](generation-register.md)
 - [Serving saved segments](warm-path.md)
 - [The proxy's CPU with many viewers](proxy-cpu.md)
+- [What a premiere asks of one host](premiere-fan-out.md)
 - [Slow readers](slow-readers.md)
 - [Requests that fail](failed-requests.md)
 - [From a click to the picture](last-mile.md)

@@ -21,6 +21,14 @@ inline HostId select_relay(const Membership& membership, const HostId& host, std
   return relays.empty() ? membership.get_local_host().id : relays.back();
 }
 
+/// Returns the first host for `key` among those of this host's site that are not impaired.
+inline std::optional<HostId> select_site_host(const Membership& membership, std::string_view key) {
+  const std::string& site = membership.get_local_host().site;
+  const std::vector<HostId> hosts = membership.rank_eligible_hosts(
+      key, 1, [&site](const HostInfo& host) { return host.site == site && !host.is_impaired(); });
+  return hosts.empty() ? std::nullopt : std::optional(hosts.front());
+}
+
 /// Like select_relay(), among the hosts of this host's site that are not impaired, in groups of about `group_size`.
 /// Returns nullopt if the site has fewer than two groups.
 inline std::optional<HostId> select_site_relay(const Membership& membership, std::string_view key,
@@ -28,13 +36,7 @@ inline std::optional<HostId> select_site_relay(const Membership& membership, std
   const HostInfo& local = membership.get_local_host();
   const std::size_t relay_count =
       std::ranges::count(std::views::values(membership.get_hosts()), local.site, &HostInfo::site) / group_size;
-  if (relay_count < 2) {
-    return std::nullopt;
-  }
-  const std::vector<HostId> relays = membership.rank_eligible_hosts(
-      make_relay_key(key, local.id, relay_count), 1,
-      [&local](const HostInfo& host) { return host.site == local.site && !host.is_impaired(); });
-  return relays.empty() ? std::nullopt : std::optional(relays.front());
+  return relay_count < 2 ? std::nullopt : select_site_host(membership, make_relay_key(key, local.id, relay_count));
 }
 
 }  // namespace playhead

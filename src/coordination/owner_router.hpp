@@ -49,6 +49,8 @@ class OwnerRouter {
   /// Returns whether a host other than the acknowledged owner ranks first for the film.
   bool has_owner_changed(const FilmId& film) const;
 
+  bool has_relays(const FilmId& film) const { return get_route(film).relay_count > 0; }
+
   void record_acknowledgement(const FilmId& film, const PlayheadAcknowledgement& acknowledgement);
   /// Changes to another relay, because one that answers pings may still be unable to reach the owner.
   void record_failure(const FilmId& film);

@@ -20,7 +20,10 @@ RpcOwnerClient::RpcOwnerClient(EventLoop& loop, Rpc& rpc, Membership& membership
       router_(rpc, membership, catalogue),
       forwarder_(loop, rpc.get_local_host(), membership, catalogue, router_),
       poller_(loop, rpc, router_, forwarder_),
-      relay_(loop, rpc, router_) {}
+      relay_(loop, rpc, router_),
+      seek_points_(loop, rpc, router_, find_seek_point_method, {"edge.relay_seek_point"}, seek_point_timeout),
+      wait_reasons_(loop, rpc, router_, explain_wait_method, {"edge.relay_wait_reason"}),
+      slow_renditions_(loop, rpc, router_, list_slow_renditions_method, {"edge.relay_slow_renditions"}) {}
 
 Task<Bytes> RpcOwnerClient::wait_for_segment(SegmentKey key, TimePoint deadline, std::stop_token stop) {
   for (ExponentialBackoff backoff = make_coordination_backoff();; co_await backoff.wait(loop_, stop)) {
@@ -42,15 +45,13 @@ Task<bool> RpcOwnerClient::admit_reader(FilmId film, const FileReader& reader) {
 }
 
 Task<std::optional<SegmentIndex>> RpcOwnerClient::find_seek_point(FilmId film, SeekQuery query) {
-  return router_.call_owner(std::move(film), find_seek_point_method, std::move(query), {seek_point_timeout});
+  return seek_points_.send_query(film, query);
 }
 
-Task<Json> RpcOwnerClient::explain_wait(SegmentKey key) {
-  return router_.call_owner(key.track.film, explain_wait_method, key);
-}
+Task<Json> RpcOwnerClient::explain_wait(SegmentKey key) { return wait_reasons_.send_query(key.track.film, key); }
 
 Task<std::vector<RenditionId>> RpcOwnerClient::list_slow_renditions(FilmId film) {
-  return router_.call_owner(std::move(film), list_slow_renditions_method, {});
+  return slow_renditions_.send_query(film, {});
 }
 
 Task<Json> RpcOwnerClient::describe_film(FilmId film) {

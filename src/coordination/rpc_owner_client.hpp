@@ -3,6 +3,7 @@
 #include "coordination/owner_client.hpp"
 #include "coordination/playhead_relay.hpp"
 #include "coordination/segment_poller.hpp"
+#include "coordination/shared_query.hpp"
 #include "replication/segment_service.hpp"
 
 namespace playhead {
@@ -41,6 +42,9 @@ class RpcOwnerClient final : public OwnerClient {
   PlayheadForwarder forwarder_;
   SegmentPoller poller_;
   PlayheadRelay relay_;
+  SharedQuery<SeekQuery, std::optional<SegmentIndex>> seek_points_;
+  SharedQuery<SegmentKey, Json> wait_reasons_;
+  SharedQuery<NoMessage, std::vector<RenditionId>> slow_renditions_;
 };
 
 }  // namespace playhead

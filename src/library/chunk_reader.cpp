@@ -21,7 +21,7 @@ Task<Bytes> wait_for_slice(Future<OptionalSegment> read, ByteRange chunk_range, 
 }  // namespace
 
 ChunkReader::ChunkReader(const LibraryContext& context, SourceStore& store)
-    : context_(context), store_(store), cache_(cached_chunk_count) {}
+    : context_(context), store_(store), tree_(context), cache_(cached_chunk_count) {}
 
 Task<Bytes> ChunkReader::read_range(const FilmId& film, const SourceFile& file, const HostCopies& copies,
                                     ByteRange range, std::stop_token stop) {
@@ -87,6 +87,16 @@ Task<OptionalSegment> ChunkReader::read_into_cache(SegmentKey key, std::vector<H
 }
 
 Task<OptionalSegment> ChunkReader::read_from_any(const SegmentKey& key, const std::vector<Holder>& holders) {
+  const auto is_remote_copy = [&](const Holder& holder) {
+    return holder.source && holder.source == holders.front().source && !context_.hosts.is_local(holder.host);
+  };
+  if (!holders.empty() && std::ranges::all_of(holders, is_remote_copy)) {
+    std::vector<HostId> hosts;
+    std::ranges::transform(holders, std::back_inserter(hosts), &Holder::host);
+    SegmentKey copy_key = key;
+    copy_key.track.profile = CopyKey{key.track.film, *holders.front().source}.get_profile();
+    return tree_.read_chunk(std::move(copy_key), std::move(hosts));
+  }
   std::vector<SearchAttempt<ChecksummedBytes>> attempts;
   attempts.reserve(holders.size());
   for (const Holder& holder : holders) {

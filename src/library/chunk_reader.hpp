@@ -1,13 +1,14 @@
 #pragma once
 
 #include "core/lru_cache.hpp"
+#include "library/chunk_tree.hpp"
 #include "library/library_context.hpp"
 #include "library/library_protocol.hpp"
 #include "store/source_store.hpp"
 
 namespace playhead {
 
-/// Reads source chunks from this disk, or else in one call from a host that has them.
+/// Reads source chunks from this disk, or else from a host that has them.
 class ChunkReader {
  public:
   struct Holder {
@@ -39,6 +40,7 @@ class ChunkReader {
 
   const LibraryContext& context_;
   SourceStore& store_;
+  ChunkTree tree_;
   /// Concurrent reads of a chunk share one transfer.
   LruCache<SegmentKey, Future<OptionalSegment>> cache_;
 };

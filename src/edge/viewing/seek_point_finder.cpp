@@ -25,6 +25,11 @@ Task<SeekResult> SeekPointFinder::find_start(std::shared_ptr<const FilmRecord> f
   std::optional<SegmentIndex> point = find_nearest_seek_point(query, timeline);
   // Every seek point of a rendition that is made on request costs the same.
   const bool needs_owner = candidates.size() > 1 && !is_made_on_request(*film, query.rendition);
+  if (needs_owner) {
+    // Viewers who seek to about the same position then send equal queries, which a premiere's relays merge.
+    query = {query.rendition, timeline.get_segment_start_s(*point), timeline.get_segment_start_s(candidates.front()),
+             timeline.get_segment_start_s(candidates.back())};
+  }
   try {
     // An owner with another profile of the film may name a segment that is no candidate.
     if (const auto cheapest = needs_owner ? co_await owners_.find_seek_point(film->id, query) : std::nullopt;

@@ -130,6 +130,33 @@ TEST_F(FleetTest, PollsForAPopularFilmGoThroughARelayThatCanFail) {
   EXPECT_THAT(viewer.waits_s, ElementsAre(Lt(0.6), Lt(0.6), testing::AllOf(testing::Gt(1), Lt(2))));
 }
 
+TEST_F(FleetTest, OwnerAnswersEqualQueriesAboutAPopularFilmOnceForEachRelay) {
+  const int relay = start_premiere();
+  for (int host = 0; host < host_count; ++host) {
+    open_viewing(host, 0, "720p", "premiere");
+  }
+  advance_time(20s);
+  int call_count = 0;
+  cluster.get_host(owner).rpc->register_method(explain_wait_method,
+                                               [&](const OwnerRequest<SegmentKey>& request, const RpcContext&) {
+                                                 return Json::array({request.body.index, ++call_count});
+                                               });
+  const auto explain_wait = [&](int host, std::int64_t index) {
+    const SegmentKey key{{FilmId("premiere"), {}, RenditionId("720p")}, SegmentIndex(index)};
+    return cluster.run_task(host, get_host(host).coordination.get_owner_client().explain_wait(key));
+  };
+  for (int query = 0; query < 100; ++query) {
+    EXPECT_EQ(explain_wait(query % host_count, 7), Json::array({7, 1}));
+  }
+  EXPECT_EQ(explain_wait(0, 8), Json::array({8, 2}));
+  advance_time(1100ms);
+  EXPECT_EQ(explain_wait(0, 7), Json::array({7, 3}));
+
+  kill_host(relay);
+  advance_time(600ms);
+  EXPECT_EQ(explain_wait(owner, 7), Json::array({7, 4}));
+}
+
 TEST_F(FleetTest, EveryLongLivedTaskResumesItsJobAfterAnException) {
   start_premiere();
   ModelViewer& viewer = open_viewing(owner, 0, "720p", "premiere");

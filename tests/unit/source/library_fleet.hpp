@@ -81,13 +81,15 @@ struct FaultyDisk : UnsyncedDisk {
     if (is_unreadable) {
       throw std::system_error(std::make_error_code(std::errc::io_error), path.string());
     }
+    read_count += path.extension() == ".seg" ? 1 : 0;
     return UnsyncedDisk::read_file(path);
   }
 
   bool is_unreadable = false;
   bool is_failing = false;
-  /// The number of written chunks and segments.
+  /// The numbers of written and of read chunks and segments.
   std::int64_t write_count = 0;
+  std::int64_t read_count = 0;
 };
 
 /// Real FleetSourceManagers with real stores, in virtual time. Hosts are named by number, and a host's data directory

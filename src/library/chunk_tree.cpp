@@ -1,0 +1,125 @@
+#include "library/chunk_tree.hpp"
+
+#include "cluster/hedged_search.hpp"
+#include "cluster/relay_selection.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr std::size_t max_direct_request_count = 6;
+constexpr Duration demand_window = 60s;
+constexpr std::size_t tracked_chunk_count = 1024;
+constexpr Duration popular_film_lifetime = 20s;
+constexpr std::size_t hosts_per_group = 32;
+constexpr std::size_t relayed_chunk_count = 16;
+constexpr Duration call_timeout = 10s;
+constexpr Duration holder_hedge_delay = 300ms;
+/// A relay may be sending the chunk to its whole group.
+constexpr Duration relay_hedge_delay = 1s;
+
+}  // namespace
+
+ChunkTree::ChunkTree(const LibraryContext& context)
+    : context_(context),
+      popular_films_(context.loop, popular_film_lifetime),
+      demands_(tracked_chunk_count),
+      relayed_chunks_(relayed_chunk_count) {
+  context.rpc.register_method(share_method,
+                              [this](Request request, const RpcContext&) { return serve_request(std::move(request)); });
+}
+
+Task<OptionalSegment> ChunkTree::read_chunk(SegmentKey key, std::vector<HostId> holders) {
+  Request request{std::move(key), std::move(holders)};
+  const FilmId& film = request.key.track.film;
+  if (!popular_films_.contains(film)) {
+    std::vector<SearchAttempt<ChecksummedBytes>> attempts;
+    attempts.reserve(request.holders.size());
+    for (const HostId& holder : request.holders) {
+      attempts.emplace_back(std::bind_front(&ChunkTree::ask_host, this, holder, Request{request.key}));
+    }
+    OptionalSegment chunk = co_await search_with_hedging(context_.loop, std::move(attempts), holder_hedge_delay);
+    if (chunk || !popular_films_.contains(film)) {
+      co_return chunk;
+    }
+  }
+  request.level = Level::group;
+  co_return co_await read_through_relay(request);
+}
+
+Task<SegmentReply> ChunkTree::serve_request(Request request) {
+  const HostId& local_host = context_.rpc.get_local_host();
+  if (request.level == Level::holder) {
+    co_return admit_request(request.key)
+        ? co_await context_.rpc.call(local_host, read_chunk_method, request.key, {call_timeout})
+        : SegmentReply{{.redirect = local_host}};
+  }
+  const std::pair entry(request.key, request.level);
+  std::optional<Future<OptionalSegment>> read = relayed_chunks_.find(entry);
+  if (!read) {
+    const Level next_level = request.level == Level::group ? Level::site : Level::holder;
+    read = start_task(context_.loop, read_through_relay({request.key, request.holders, next_level}));
+    relayed_chunks_.insert(entry, *read, 1);
+  }
+  const OptionalSegment chunk = co_await read->get();
+  if (!chunk) {
+    relayed_chunks_.erase(entry);
+  }
+  co_return chunk ? send_segment(request.key, *chunk) : SegmentReply();
+}
+
+bool ChunkTree::admit_request(const SegmentKey& key) {
+  const TimePoint now = context_.loop.now();
+  const std::optional<Demand> earlier = demands_.find(key);
+  Demand demand = earlier && now < earlier->since + demand_window ? *earlier : Demand{now};
+  ++demand.request_count;
+  demands_.insert(key, demand, 1);
+  return demand.request_count <= max_direct_request_count;
+}
+
+std::optional<HostId> ChunkTree::find_relay(const SegmentKey& key, Level level) const {
+  const std::string name = fmt::format("{}/chunk/{}", key.track.film, key.index);
+  return level == Level::group ? select_site_relay(context_.hosts, name, hosts_per_group)
+                               : select_site_host(context_.hosts, name);
+}
+
+Task<OptionalSegment> ChunkTree::read_through_relay(const Request& request) {
+  std::vector<SearchAttempt<ChecksummedBytes>> attempts;
+  for (const Level level : {Level::group, Level::site}) {
+    if (const auto relay = level >= request.level && attempts.empty() ? find_relay(request.key, level) : std::nullopt) {
+      attempts.emplace_back(
+          std::bind_front(&ChunkTree::ask_host, this, *relay, Request{request.key, request.holders, level}));
+    }
+  }
+  attempts.emplace_back([this, request](const std::stop_token&) { return read_from_holders(request); });
+  return search_with_hedging(context_.loop, std::move(attempts), relay_hedge_delay);
+}
+
+Task<OptionalSegment> ChunkTree::read_from_holders(Request request) {
+  const auto read_from_holder = [](ChunkTree& tree, HostId holder, SegmentKey key,
+                                   std::stop_token stop) -> Task<OptionalSegment> {
+    const RpcCallOptions options{call_timeout, std::move(stop), TrafficClass::bulk};
+    const auto reply = co_await tree.context_.hosts.try_call(holder, read_chunk_method, key, options);
+    co_return reply ? co_await receive_segment(tree.context_.loop, key, *reply) : std::nullopt;
+  };
+  std::vector<SearchAttempt<ChecksummedBytes>> attempts;
+  for (const HostId& holder : context_.hosts.sort_by_proximity(std::move(request.holders))) {
+    attempts.emplace_back(std::bind_front(read_from_holder, std::ref(*this), holder, request.key));
+  }
+  return search_with_hedging(context_.loop, std::move(attempts), holder_hedge_delay);
+}
+
+Task<OptionalSegment> ChunkTree::ask_host(HostId host, Request request, std::stop_token stop) {
+  if (request.level == Level::holder && popular_films_.contains(request.key.track.film)) {
+    // Another holder has refused.
+    co_return std::nullopt;
+  }
+  const RpcCallOptions options{call_timeout, std::move(stop), TrafficClass::bulk};
+  const auto reply = co_await context_.hosts.try_call(host, share_method, request, options);
+  if (reply && reply->body.redirect) {
+    popular_films_.insert(request.key.track.film);
+    co_return std::nullopt;
+  }
+  co_return reply ? co_await receive_segment(context_.loop, request.key, *reply) : std::nullopt;
+}
+
+}  // namespace playhead
