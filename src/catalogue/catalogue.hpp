@@ -113,7 +113,7 @@ struct FilmSummary {
   /// Not stored. A command raises its count, so that it counts as a change even if it sets the current value.
   int title_command_count = 0;
   int keep_command_count = 0;
-  /// Not stored. It stands for FilmRecord::info if `source` is absent, and is otherwise 0.
+  /// Not stored. It stands for FilmRecord::info in a comparison.
   std::uint64_t info_checksum = 0;
 
   bool is_new() const { return is_file_undecided || is_source_undecided; }

@@ -137,7 +137,7 @@ FilmRecord derive_record(const FilmId& film, const Addition& addition) {
   auto record = members.get<FilmRecord>();
   if (index.contains("info")) {
     index.at("info").get_to(record.info);
-    record.info_checksum = record.source ? 0 : compute_checksum(dump_json(record.info));
+    record.info_checksum = compute_checksum(dump_json(index.at("info")));
   }
   record.id = film;
   record.addition_version = addition.added_at;

@@ -130,11 +130,12 @@ Task<std::shared_ptr<const FilmRecord>> FilmCatalogue::fetch_film(FilmId film) {
 }
 
 Task<TorrentDescription> FilmCatalogue::load_torrent(FilmId film) {
-  while (const std::shared_ptr<const FilmRecord> record = co_await fetch_film(film)) {
+  while (find_summary(film) || co_await fetch_film(film)) {
+    const std::shared_ptr<const FilmSummary> summary = find_summary(film);
     const auto entry = replica_.read_entry(film);
     std::optional<TorrentDescription> torrent = co_await torrents_.load_torrent(film, *entry->find_current_addition());
     // The caller pairs the result with the film's current record.
-    if (record != find_film(film)) {
+    if (summary != find_summary(film)) {
       continue;
     }
     if (!torrent) {
