@@ -305,7 +305,7 @@ def main() -> None:
     parser.add_argument("--size-gb", type=float, default=20)
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--viewer-count", type=int, default=3, help="for each of 720p and source")
-    parser.add_argument("--phase-s", type=float, default=40, help="the duration with and without uploads")
+    parser.add_argument("--phase-s", type=float, default=45, help="the duration with and without uploads")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.directory) as directory:
         with closing(Environment(Path(directory))) as environment:

@@ -30,6 +30,7 @@ std::string read_text(const xmlNode* first) {
       text += read_text(node->children) + (node->children == nullptr ? " " : "");  // NOLINT(misc-no-recursion)
     }
   }
+  boost::replace_all(text, "\u00A0", " ");
   std::ranges::replace_if(text, boost::is_any_of("\t\r\n"), ' ');
   const auto repeated = std::ranges::unique(text, [](char left, char right) { return left == ' ' && right == ' '; });
   text.erase(repeated.begin(), repeated.end());

@@ -90,7 +90,7 @@ def test_a_restore_rebuilds_a_fleet_that_has_lost_its_hosts_etcd_and_swarms(envi
     films = list_films(host)
     assert {title: read_film_files(host, listed["film_id"]) for title, listed in films.items()} == files
     for listed in films.values():
-        assert (listed["source"]["state"], listed["source"]["copy_count"]) == ("kept", 2)
+        assert wait_for_state(host, listed["film_id"], "kept")["copy_count"] == 2
         assert host.open_viewing(listed["film_id"], 10).fetch_segment(5) == film.compute_reference("360p", 5)
     assert films["Film"]["synopsis"] == "Plot" and host.send_request("GET", films["Film"]["poster_url"]).content == PNG
     assert "0.0 MB sent" in get_output(run_on_host(host, "restore", backup))

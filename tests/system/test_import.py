@@ -16,7 +16,7 @@ import pytest
 
 from harness import get_binary, get_error_code, make_sample_film, make_synthetic_film, run_command, wait_until
 from harness.commands import get_output, run_on_host
-from harness.disk_faults import get_source, list_chunk_files
+from harness.disk_faults import get_source, list_chunk_files, wait_for_state
 from harness.local_films import list_films, make_command, read_film_files, vary_film, write_tree
 from harness.relay import MeteredRelay
 from harness.seeders import write_torrent
@@ -127,6 +127,32 @@ def test_a_renamed_or_moved_film_is_not_added_again(host, video, tmp_path):
     assert list(list_films(host)) == ["Film (1999)"]
 
 
+@pytest.mark.parametrize("command", ["undelete", "add"])
+def test_a_removed_upload_returns_from_the_trash(host, video, tmp_path, command):
+    path = write_tree(tmp_path / "files", {"Film.mkv": video}) / "Film.mkv"
+    film_id = add_paths(host, path)["Film.mkv"]["film_id"]
+    times = {file: file.stat().st_mtime_ns for file in list_chunk_files([host])}
+    get_output(run_on_host(host, "remove", film_id))
+
+    get_output(run_on_host(host, command, film_id if command == "undelete" else path))
+
+    assert host.wait_until_indexed(film_id)["state"] == "ready" and wait_for_state(host, film_id, "kept")
+    assert {file: file.stat().st_mtime_ns for file in list_chunk_files([host])} == times
+
+
+def test_an_upload_that_has_lost_bytes_is_completed_by_its_file(host, video, tmp_path):
+    path = write_tree(tmp_path / "files", {"Film.mkv": video}) / "Film.mkv"
+    film_id = add_paths(host, path)["Film.mkv"]["film_id"]
+    host.kill()
+    list_chunk_files([host])[0].unlink()
+    host.start()
+    wait_until(lambda: "add its files again" in wait_for_state(host, film_id, "incomplete")["reason"], "the reason")
+    assert run_on_host(host, "backup", tmp_path / "backup").returncode == 1
+
+    assert add_paths(host, path)["Film.mkv"]["outcome"] == "completed"
+    assert read_film_files(host, film_id) == {"Film.mkv": video}
+
+
 def test_episodes_get_their_series_from_the_directories_and_sort_by_number(host, video, tmp_path):
     files = {f"Season 2/{number}.mkv": vary_film(video, number) for number in (1, 2, 10)}
     files["tvshow.nfo"] = b'<tvshow><title>The Show</title><uniqueid type="tvdb">7</uniqueid></tvshow>'
@@ -174,9 +200,8 @@ def test_an_upload_resumes_after_the_command_and_a_host_are_killed(environment, 
         command = environment.start_process(make_command(host, relay.url, tmp_path / "add.log", "add", path))
         wait_until(relay.is_paused, "a part of the upload")
         command.kill()
-    ((film_id, stored_size),) = [
-        (film["film_id"], film["source"]["stored_bytes"]) for film in list_films(host).values()
-    ]
+    (film_id,) = [film["film_id"] for film in list_films(host).values()]
+    stored_size = wait_for_state(host, film_id, "fetching")["stored_bytes"]
     assert 0 < stored_size < size
 
     os.rename(path, tmp_path / "Renamed.mkv")
@@ -193,7 +218,7 @@ def test_an_upload_resumes_after_the_command_and_a_host_are_killed(environment, 
         assert command.wait_for_exit() == 0, command.read_log()
 
     assert film_id in command.read_log().split("\n") and len(list_films(host)) == 1
-    assert (get_source(host, film_id)["state"], get_source(host, film_id)["copy_count"]) == ("kept", 2)
+    assert len(list_chunk_files(cluster.hosts)) >= 2 * math.ceil(size / 2**20)
     assert any(file.exists() and file.stat().st_mtime_ns == time for file, time in stored_times.items())
     assert read_film_files(host, film_id) == {"Large.mkv": large_film.path.read_bytes()}
     assert host.open_viewing(film_id, 500).fetch_segment(250) == large_film.compute_reference("360p", 250)

@@ -59,8 +59,6 @@ class BackupWriter {
     fs::path path;
     FileDescriptor file;
     std::set<std::string> keys;
-    /// The fleet's messages about the entries that it has left out.
-    std::string failures;
   };
 
   Export export_entries(const std::string& target, const std::string& key_name) {
@@ -76,7 +74,7 @@ class BackupWriter {
       }
       for (const std::string& failure : page.value("failures", std::vector<std::string>())) {
         report_failure(failure);
-        result.failures += failure;
+        export_failures_ += failure;
       }
       page.at("next").get_to(after);
     }
@@ -113,10 +111,12 @@ class BackupWriter {
       }
     });
     const Export members = export_entries("/v1/member-state?", "key");
+    find_missing_entries(BackupDirectory::members_name, members, "key",
+                         [&](const Json& entry) { write_all(members.file.get(), dump_json(entry) + "\n"); });
     const Export catalogue = export_entries("/v1/catalogue?skip_failures=true", "film");
     find_missing_entries(BackupDirectory::catalogue_name, catalogue, "film", [&](const Json& entry) {
       const std::string film = entry.at("film");
-      if (catalogue.failures.find(film) != std::string::npos) {
+      if (export_failures_.find(film) != std::string::npos) {
         // The fleet has lost the film's torrent, which this entry has.
         write_all(catalogue.file.get(), dump_json(entry) + "\n");
       } else if (!entry.at("record").is_null()) {
@@ -134,7 +134,9 @@ class BackupWriter {
   }
 
   void back_up_and_report(const Json& entry) {
-    if (entry.at("record").is_null()) {
+    // The export has reported a film without its torrent.
+    if (entry.at("record").is_null() ||
+        export_failures_.find(entry.at("film").get<std::string>()) != std::string::npos) {
       return;
     }
     const auto record = entry.at("record").get<FilmRecord>();
@@ -147,9 +149,11 @@ class BackupWriter {
         reporter_.print_message(
             fmt::format("{} ({}) is not kept, so only its torrent is backed up", record.title, record.id));
       }
-    } catch (const FleetError&) {
-      throw;
     } catch (const Error& error) {
+      // One film that stays unreadable must not keep the others out of every backup.
+      if (dynamic_cast<const FleetError*>(&error) != nullptr) {
+        client_.check_server();
+      }
       report_failure(fmt::format("{} ({}) is not backed up: {}", record.title, record.id, error.what()));
     }
   }
@@ -162,7 +166,7 @@ class BackupWriter {
       manifest.directory = BackupDirectory::make_film_directory(film, record.title);
     }
     back_up_poster(record, manifest);
-    if (metainfo.empty() || record.keep == false || record.state == FilmState::failed) {
+    if (metainfo.empty() || record.keep == false) {
       return false;
     }
     const Json files = client_.call_api({.target = get_film_path(film) + "/files"}).at("files");
@@ -272,6 +276,8 @@ class BackupWriter {
   ProgressReporter reporter_{0};
   FleetClient client_;
   BackupDirectory directory_;
+  /// The fleet's messages about the films whose torrents it has lost.
+  std::string export_failures_;
   std::atomic<std::int64_t> copied_bytes_ = 0;
   std::atomic<int> film_count_ = 0;
   std::atomic<int> failure_count_ = 0;

@@ -178,8 +178,10 @@ FleetClient::FleetClient(const ApiCommand& command, ProgressReporter& reporter)
       reporter_(reporter),
       timeout_(from_seconds(command.has_argument("--timeout") ? command.get_argument<double>("--timeout")
                                                               : default_timeout_s)) {
-  command.call_api({.target = "/v1/uploads/matches"});
+  check_server();
 }
+
+void FleetClient::check_server() const { command_.call_api({.target = "/v1/uploads/matches"}); }
 
 void FleetClient::tolerate_error(const Error& error, TimePoint deadline) const {
   const ErrorCode code = error.get_code();

@@ -47,8 +47,11 @@ class FleetClient {
   /// Adds the option --timeout.
   static void add_options(CLI::App& command);
 
-  /// Throws at once if the server does not answer or refuses the token.
+  /// Calls check_server().
   FleetClient(const ApiCommand& command, ProgressReporter& reporter);
+
+  /// Throws at once if the server does not answer or refuses the token.
+  void check_server() const;
 
   /// Both repeat the request after a retryable error. They throw FleetError, or the Error with which the host refuses.
   HttpResponse send_request(const HttpRequest& request) const;

@@ -9,7 +9,7 @@ namespace playhead {
 namespace {
 
 const std::string movie =
-    "<movie>\n<title>Amélie</title>\n<year>2001</year>\n<plot>A &amp; B</plot>\n"
+    "<movie>\n<title>Amélie</title>\n<year>2001</year>\n<plot>A&#160;&amp;\n\tB</plot>\n"
     "<uniqueid type=\"imdb\">tt0211915</uniqueid>\n</movie>\n";
 const Json movie_patch{
     {"title", "Amélie"}, {"year", 2001}, {"synopsis", "A & B"}, {"external_ids", {{"imdb", "tt0211915"}}}};
