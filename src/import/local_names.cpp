@@ -70,7 +70,11 @@ std::optional<NumberedTitle> parse_numbered_title(const std::string& title) {
                        !match[1].matched, match[5]};
 }
 
-std::string format_episode(const std::string& series, const NumberedTitle& title) {
+std::string format_episode(const std::string& directory_title, NumberedTitle title) {
+  // The directory's name may end with the season, as in "Show S01".
+  const FilmMetadata directory = parse_title_metadata(directory_title + " - 01");
+  const std::string& series = directory.series.empty() ? directory_title : directory.series;
+  title.season = title.season ? title.season : directory.season;
   const std::string number =
       title.season ? fmt::format("S{:02}E{:02}", *title.season, title.episode) : fmt::format("- {:02}", title.episode);
   return boost::trim_copy(fmt::format("{} {} {}", series, number, title.rest));
@@ -109,10 +113,8 @@ std::vector<LocalName> name_local_films(const ReleaseFiles& films) {
     if (own.is_episode()) {
       result.is_episode = true;
     } else if (numbered && !home_name.empty() && (season || !numbered->is_bare || (is_sequence && own.year == 0))) {
-      // The directory's name may end with the season, as in "Show S01".
-      const FilmMetadata home = parse_title_metadata(clean_name(home_name) + " - 01");
-      numbered->season = numbered->season ? numbered->season : (season ? season : home.season);
-      result.name = format_episode(home.series.empty() ? clean_name(home_name) : home.series, *numbered);
+      numbered->season = numbered->season ? numbered->season : season;
+      result.name = format_episode(clean_name(home_name), *numbered);
       result.is_episode = true;
     } else if (!home_name.empty() && (is_disc_file(path) || (films.size() == 1 && own.year == 0 &&
                                                              parse_title_metadata(clean_name(home_name)).year != 0))) {

@@ -102,7 +102,7 @@ void add_number(Json& patch, const std::string& name, const std::string& text, i
   const bool is_number = error == std::errc() && end == text.data() + text.size();
   if (is_number && number >= minimum && number <= maximum) {
     patch[name] = number;
-  } else if (!text.empty() && !(is_number && number <= 0)) {
+  } else if (!text.empty() && (!is_number || number > 0)) {
     throw Error(ErrorCode::bad_request,
                 fmt::format("its {} is '{:.40}'; expected an integer from {} to {}", name, text, minimum, maximum));
   }

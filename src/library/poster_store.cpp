@@ -95,12 +95,12 @@ Task<Bytes> PosterStore::load_poster(FilmId film, std::string digest) {
   co_return image;
 }
 
-Task<Bytes> PosterStore::read_file(std::string name) {
+Task<Bytes> PosterStore::read_file(const std::string& name) {
   return run_blocking(context_.loop,
                       [this, path = get_relative_path(name)] { return files_.read_file(path).value_or(Bytes()); });
 }
 
-Task<bool> PosterStore::has_file(std::string name) { co_return !(co_await read_file(std::move(name))).empty(); }
+Task<bool> PosterStore::has_file(std::string name) { co_return !(co_await read_file(name)).empty(); }
 
 Task<NoMessage> PosterStore::write_file(WithPayload<std::string> request) {
   const Subscription lock = co_await write_mutex_.acquire();

@@ -27,7 +27,7 @@ class PosterStore {
 
  private:
   // A poster's name is "<film>+<digest>".
-  Task<Bytes> read_file(std::string name);
+  Task<Bytes> read_file(const std::string& name);
   Task<NoMessage> write_file(WithPayload<std::string> request);
   Task<bool> has_file(std::string name);
   Task<bool> send_file(HostId host, std::string name, Bytes image);

@@ -69,7 +69,7 @@ std::string BackupManifest::choose_path(const std::string& key, const fs::path& 
   return path;
 }
 
-BackupDirectory::BackupDirectory(fs::path path, Access access) : path_(fs::absolute(std::move(path))) {
+BackupDirectory::BackupDirectory(const fs::path& path, Access access) : path_(fs::absolute(path)) {
   // A missing parent is probably a disk that is not mounted.
   if (access == Access::write && fs::create_directory(path_)) {
     fs::permissions(path_, fs::perms::owner_all);

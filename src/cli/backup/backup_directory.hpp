@@ -47,7 +47,7 @@ class BackupDirectory {
 
   /// For `write`, it creates a missing directory. Throws ErrorCode::bad_request if the directory is no backup and not
   /// empty, and ErrorCode::conflict if another command is using it.
-  BackupDirectory(std::filesystem::path path, Access access);
+  BackupDirectory(const std::filesystem::path& path, Access access);
 
   /// Throws ErrorCode::bad_request if `relative_path` leads out of the directory.
   std::filesystem::path get_path(const std::filesystem::path& relative_path) const;

@@ -26,10 +26,14 @@ std::string encode_utf16(const std::string& text) {
 
 TEST(NfoReaderTest, AFileGivesTheSameResultHoweverItWasSaved) {
   const std::string declaration = "<?xml version=\"1.0\" encoding=\"UTF-8\" standalone=\"yes\"?>\r\n";
-  for (const std::string& content :
-       {movie, "\xEF\xBB\xBF" + declaration + movie, "\r\n" + declaration + "<!-- a -->" + movie, encode_utf16(movie),
-        encode_utf16(declaration + movie), "<?xml version=\"1.0\" encoding=\"ISO-8859-1\"?>" + encode_latin1(movie),
-        movie + "https://www.imdb.com/title/tt0211915/\n"}) {
+  const std::vector<std::string> contents{movie,
+                                          "\xEF\xBB\xBF" + declaration + movie,
+                                          "\r\n" + declaration + "<!-- a -->" + movie,
+                                          encode_utf16(movie),
+                                          encode_utf16(declaration + movie),
+                                          R"(<?xml version="1.0" encoding="ISO-8859-1"?>)" + encode_latin1(movie),
+                                          movie + "https://www.imdb.com/title/tt0211915/\n"};
+  for (const std::string& content : contents) {
     EXPECT_EQ(parse_nfo(content), movie_patch) << content;
   }
 }

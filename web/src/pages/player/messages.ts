@@ -18,6 +18,7 @@ const WAIT_TEXTS: Partial<Record<string, string>> = {
 
 const INDEXING_TEXTS: Partial<Record<string, string>> = {
   queued: "Not ready yet: other new films come first.",
+  uploading: "Not ready yet: the club is still uploading this film.",
   no_peers: "Not ready yet: nobody is sharing this film right now.",
   dead: "Not ready yet: nobody is sharing this film right now.",
   choked: "Not ready yet: the people who share this film are busy.",
