@@ -54,6 +54,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 
 - [Indexing and seeking a container through a swarm](container-index.md)
 - [What samples of a file cannot show](sampled-indexing.md)
+- [Audio in the scan, and damage that reaches `source`](scanned-audio.md)
 - [Cutting the timeline at keyframes, and choosing seek points](keyframe-timeline.md)
 - [The source rendition](source-rendition.md)
 - [Making `source` on request](source-on-request.md)

@@ -138,6 +138,7 @@ The functions are those of FFmpeg 5.1's `dashdec.c`. Tests that are marked as ex
 | mpv's forward seek goes back | `dash_seek` takes the entry that contains the target, whatever the direction | The request is the same as that of a backward seek. With entries of 2 s, a seek to the next one would look like playback and get no keyframe |
 | No picture where `source` is refused | One representation has one init segment, and it never switches | A transcode needs another init segment |
 | VLC at a false keyframe | It drops the frames before its start time as late, and decodes none of them | The pre-roll has to come before that time |
+| VLC's `--start-time` on a link with a position | The `.m3u` file's `start-time` is an option of the item, which wins over the command line (`test_start_time_of_vlc_applies_only_to_a_link_without_a_position`) | The option does not reach the host. Playlists that begin at the position would make it count from there, and prevent rewinding |
 | VLC after a crash | It does not repeat a response that was cut short | It would show a repeated interval twice, because only libavformat can hide frames |
 
 Kodi starts at `#KODIPROP:StartPercent` and can then rewind, but only if the URL ends in `.m3u`. The same content under

@@ -63,7 +63,10 @@ Once the film has been scanned, its workers take 0.0017 to 0.0019, and no viewer
 
 A seek in 2160p HDR misses the goal of 30 ms at p99, with 33 to 35 ms over a median of 12. In the 1080p film, the ten slowest sampled
 seeks all had an index that is a multiple of 16, which is where the benchmark's appended clips begin, and their jobs took 16 to 27 ms of CPU
-time instead of 2. What the worker does there has not been traced; those keyframes have parameter sets of their own.
+time instead of 2. The guess was their in-band parameter sets. Timing each seek point in a worker alone (scanned, 200 s of that
+film) speaks against it: those jobs take 5 to 6 ms and seven reads of up to 1 MiB, the others about 1 ms and one to three, and segment 0 is as
+slow. Every seek point of the HDR film takes 3 to 4 ms and five to seven reads, and its copied audio 2 ms, with no outlier. So the cost follows the
+bytes read, and the HDR tail is not in the worker's parsing. The host's part has not been traced.
 
 The event loop takes over half of the proxy's time, so it is the next limit. The floor is about 0.001: one read, one checksum, the
 worker's 0.0006 and one send.

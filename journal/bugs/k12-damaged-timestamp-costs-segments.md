@@ -12,7 +12,7 @@
   like any frame.
 - **Runs:** Up to 300 consecutive frames of one interval, as after damage to a cluster's timestamp, get the free times in the
   order of their own (`ARunOfDamagedTimestampsKeepsItsOrder`).
-- **Not covered:** A run of over eight frames that passes a keyframe, or whose rate varies, is refused with the cause. A late
+- **Not covered:** Runs across keyframes were [fixed later](../scanned-audio.md#timestamps-across-keyframes). A late
   time of the frame that is shown last otherwise gives a valid file with a still picture, and plays as in FFmpeg.
   A plain link still never
   changes to a transcode, for the reasons in `plain-links.md`.
@@ -26,7 +26,6 @@
   (`KeyframesInQuickSuccessionLeaveEveryTimestampAsItIs`).
 - **The transcode:** In place of an interval of H.264, HEVC or VP9, FFmpeg decoded none of its 48 frames correctly, also with its
   init segment in front. Parameter sets inside the samples could help only H.264, and would change the bytes of both renditions.
-  `test_link_has_a_picture_where_only_the_source_is_refused` in `tests/system/test_plain_links.py` is expected to fail.
 - **Test:** `AFrameWithADamagedTimestampGetsTheTimeThatItsNeighboursLeaveFree`,
   `ADamagedTimestampInTheLastKeyframeIntervalDoesNotExtendTheFilm` and `AKeyframeWithADamagedTimestampCostsOnlyItsSeekPoint` in
   `tests/unit/libav/source_fidelity_test.cpp`.

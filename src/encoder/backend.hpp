@@ -58,9 +58,9 @@ class FilmEncoder {
   /// it needs bytes that the other renditions have not read, or has very many cues.
   virtual RenditionBytes encode_segment(SegmentIndex index, const std::vector<RenditionId>& renditions,
                                         EncodeMonitor& monitor) = 0;
-  /// Declares that a scan of the whole film has confirmed the index's video headers, so no keyframe is decoded to
-  /// verify them.
-  virtual void trust_indexed_headers() {}
+  /// Declares that a scan of the whole film has confirmed the index, so nothing is decoded to verify the video headers,
+  /// or the frames of a copied audio track in which the scan has found no damage.
+  virtual void trust_scan() {}
   /// Frees the source bytes that are kept for the next segment.
   virtual void release_source_bytes() {}
   /// Returns a JPEG file, from an image beside the film or from a frame.

@@ -1,5 +1,7 @@
 #include "indexing/scan_service.hpp"
 
+#include <ranges>
+
 #include "coordination/ownership.hpp"
 #include "media/media_limits.hpp"
 
@@ -14,7 +16,8 @@ constexpr Duration scan_hang_timeout = 30min;
 /// A film of 80 GB takes a quarter of an hour.
 constexpr double maximum_bytes_per_second = 100e6;
 constexpr std::int64_t read_ahead_size = 4 << 20;
-/// A pass takes about three messages for each MiB, and a scan has up to ten passes.
+/// A pass takes about three messages for each MiB, and a scan has up to ten passes. In MP4 and AVI, each copied
+/// audio track takes passes of its own.
 constexpr std::int64_t source_size_per_message = 32 << 10;
 
 /// Reads the library, and leaves the disk idle for at least as long as each read has waited for it.
@@ -55,13 +58,18 @@ EncoderOptions make_scan_options(EncoderOptions options) {
   return options;
 }
 
+bool is_in_range(const MeasuredBitRates& rates) {
+  return rates.bits_per_second >= 0 && rates.bits_per_second <= rates.peak_bits_per_second &&
+         rates.peak_bits_per_second <= maximum_peak_bit_rate;
+}
+
 /// `outputs` come from a process that has parsed untrusted bytes.
 ScanResult parse_scan_result(const RenditionBytes& outputs) {
   try {
     ScanResult result = Json::parse(outputs.at(scan_result_rendition).view());
-    if (result.corrections.size() <= maximum_corrections_size && result.source_bits_per_second >= 0 &&
-        result.source_bits_per_second <= result.source_peak_bits_per_second &&
-        result.source_peak_bits_per_second <= maximum_peak_bit_rate) {
+    if (result.corrections.size() <= maximum_corrections_size &&
+        is_in_range({result.source_bits_per_second, result.source_peak_bits_per_second}) &&
+        std::ranges::all_of(result.audio_bit_rates | std::views::values, is_in_range)) {
       return result;
     }
   } catch (const Json::exception& failure) {
@@ -124,7 +132,8 @@ Task<ScanResult> ScanService::scan_film(ScanKey key, std::stop_token stop) {
   const std::shared_ptr<const MediaIndex> media = co_await indexes_.load_media_index(film->id, key.second, stop);
   WorkerJob job{IndexRequest{media->source_size, film->index_corrections},
                 std::make_shared<PacedFeed>(loop_, source_manager_, film->id, media->source_size), media};
-  job.maximum_message_count += media->source_size / source_size_per_message;
+  job.maximum_message_count +=
+      (1 + std::ssize(media->info.alternate_audio)) * media->source_size / source_size_per_message;
   WorkerResult result = co_await launcher_.run_single_job("scan", std::move(job), stop);
   catalogue_.require_source_tag(film->id, film->get_source_tag());
   result.require_outputs({scan_result_rendition});

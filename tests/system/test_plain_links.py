@@ -628,8 +628,7 @@ def test_damaged_timestamp_in_the_last_interval_leaves_the_source(environment, h
     assert "source" in [rendition["id"] for rendition in host.wait_until_indexed(film_id)["renditions"]]
 
 
-@pytest.mark.xfail(strict=True, reason="a link cannot change to a transcode, which has another init segment")
-def test_link_has_a_picture_where_only_the_source_is_refused(environment, host, tmp_path):
+def test_link_has_a_picture_where_damaged_timestamps_include_a_keyframe(environment, host, tmp_path):
     intact, path = make_source_film(tmp_path / "intact.mkv", 24, "-g 96"), tmp_path / "release.mkv"
     damage = r"setts=pts=PTS+1e6*between(N\,180\,210):dts=DTS"
     run_command("ffmpeg", "-v", "error", "-i", intact, "-c", "copy", "-bsf:v", damage, path)

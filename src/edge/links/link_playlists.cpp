@@ -149,11 +149,6 @@ FilmInfo omit_unplayable_renditions(const PlayerTraits& player, FilmInfo info, c
                                               (player.needs_single_video_codec && !video.codecs.starts_with("avc")));
     });
   }
-  if (player.is_chromium) {
-    // The stereo transcode has the same channels, and conceals damaged frames.
-    std::erase_if(info.alternate_audio,
-                  [](const Rendition& track) { return track.channel_count <= 2 && track.codecs.starts_with("mp4a"); });
-  }
   return info;
 }
 

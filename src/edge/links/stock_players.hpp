@@ -38,7 +38,7 @@ struct PlayerTraits {
   bool ends_track_after_refusals = false;
   /// By default, libavformat ends a file where its response is cut short. mpv enables its option `reconnect`.
   bool resumes_file = true;
-  /// Chromium's decoders cannot start at a recovery point, and end playback at a damaged AAC frame.
+  /// Chromium's decoders cannot start at a recovery point.
   bool is_chromium = false;
   /// Chromium's own HLS player switches between variants with different video codecs, and then fails.
   bool needs_single_video_codec = false;

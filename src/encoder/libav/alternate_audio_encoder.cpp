@@ -10,6 +10,7 @@
 #include "encoder/libav/codec.hpp"
 #include "encoder/libav/mp4_writer.hpp"
 #include "encoder/libav/settings.hpp"
+#include "media/container/audio/aac_verifier.hpp"
 #include "media/container/audio/alternate_audio.hpp"
 #include "media/container/audio/dolby_audio.hpp"
 
@@ -18,11 +19,8 @@ namespace {
 
 using FrameRange = Interval<std::int64_t>;
 
-constexpr std::int64_t encoded_channel_bits_per_second = 96'000;
 /// The fields of an AudioSampleEntry, which precede its boxes (ISO/IEC 14496-12, section 12.2.3).
 constexpr std::size_t audio_entry_size = 28;
-
-bool is_aac(const Rendition& rendition) { return rendition.codecs.starts_with("mp4a"); }
 
 std::int64_t get_frame_time(const AlternateAudioFormat& format, std::int64_t number) {
   return format.first_sample + number * format.frame_size;
@@ -39,14 +37,13 @@ std::int64_t get_first_frame_number(const AlternateAudioFormat& format, const Ti
 /// A layout that the mixer lacks becomes 5.1, to which a decoder of AC-3 can change at any frame.
 CodecContext open_encoder(const Rendition& rendition, const AlternateAudioFormat& format) {
   const char* dolby_name = rendition.codecs == "ec-3" ? "eac3" : "ac3";
-  CodecContext encoder = allocate_encoder(is_aac(rendition) ? "aac" : dolby_name);
+  CodecContext encoder = allocate_encoder(is_aac(format) ? "aac" : dolby_name);
   encoder->sample_fmt = AV_SAMPLE_FMT_FLTP;
   encoder->sample_rate = format.sample_rate;
   encoder->time_base = {1, format.sample_rate};
   av_channel_layout_default(&encoder->ch_layout, rendition.channel_count <= 2 ? rendition.channel_count : 6);
-  encoder->bit_rate = rendition.is_copied_audio ? encoded_channel_bits_per_second * encoder->ch_layout.nb_channels
-                                                : rendition.bits_per_second;
-  open_codec(*encoder, is_aac(rendition) ? aac_options : "");
+  encoder->bit_rate = rendition.is_copied_audio ? get_filling_bit_rate(rendition) : rendition.bits_per_second;
+  open_codec(*encoder, is_aac(format) ? aac_options : "");
   return encoder;
 }
 
@@ -131,6 +128,16 @@ CopiedFrames select_frames(std::vector<Packet> packets, const AVStream& stream, 
   return copies;
 }
 
+/// Empties those of the AAC `frames` that do not decode.
+void remove_undecodable_frames(std::span<Bytes> frames, const AlternateAudioFormat& format, int channel_count) {
+  AacVerifier verifier(format, channel_count);
+  for (Bytes& frame : frames) {
+    if (!frame.empty() && !verifier.verify_frame(frame.view())) {
+      frame = {};
+    }
+  }
+}
+
 }  // namespace
 
 Bytes make_alternate_init_segment(const Rendition& rendition, const SourceLayout& layout) {
@@ -146,7 +153,7 @@ Bytes make_alternate_init_segment(const Rendition& rendition, const SourceLayout
     av_channel_layout_default(&codec.ch_layout, rendition.channel_count);
     set_extradata(codec, configuration);
   });
-  if (is_aac(rendition)) {
+  if (is_aac(format)) {
     return aac_segment;
   }
   if (!rendition.is_copied_audio) {
@@ -199,6 +206,9 @@ Bytes AlternateAudioEncoder::make_segment(const SegmentContext& segment, const R
                           get_first_frame_number(format, segment.timeline, segment.index + 1)};
   std::vector<Bytes> packets =
       rendition.is_copied_audio ? copy_frames(segment, track, audio_file, frames) : std::vector<Bytes>(frames.size());
+  if (is_aac(format) && (!is_scanned_ || track.is_damaged)) {
+    remove_undecodable_frames(packets, format, rendition.channel_count);
+  }
   if (const auto first_missing = std::ranges::find_if(packets, &Bytes::empty); first_missing != packets.end()) {
     const std::span remainder(first_missing, packets.end());
     const std::vector<Bytes> encoded =

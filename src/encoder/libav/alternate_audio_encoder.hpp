@@ -21,6 +21,8 @@ class AlternateAudioEncoder {
   Bytes make_segment(const SegmentContext& segment, const Rendition& rendition, BlockCache* audio_file);
   /// Returns where reading for segment `index` of `track` begins, if that is known.
   std::optional<std::int64_t> find_resume_offset(const SourceTrack& track, SegmentIndex index);
+  /// See FilmEncoder::trust_scan().
+  void trust_scan() { is_scanned_ = true; }
 
  private:
   /// Returns the data of each of `frames`, which is empty where the film has no packet that can be copied.
@@ -29,6 +31,7 @@ class AlternateAudioEncoder {
 
   /// By stream index and segment.
   LruCache<std::pair<int, SegmentIndex>, PacketPosition> resume_positions_{remembered_segment_count};
+  bool is_scanned_ = false;
 };
 
 }  // namespace playhead

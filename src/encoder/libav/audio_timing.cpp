@@ -11,16 +11,12 @@
 namespace playhead {
 namespace {
 
-/// libavformat truncates the duration of each of the up to 8 frames in a Matroska lace to milliseconds.
-constexpr int maximum_lace_size = 8;
 /// A larger difference between a timestamp and the count of samples is always a gap or an overlap. A smaller one, from
 /// `minimum_gap_s` on, is one only if the next timestamps repeat it.
 constexpr double maximum_jitter_s = 0.1;
 constexpr std::size_t confirming_timestamp_count = 3;
-constexpr int vorbis_frame_size_divisor = 64;
-/// One rounded timestamp does not identify a point of a frame grid with a smaller interval.
-constexpr double minimum_resolved_grid_interval_s = 0.002;
-/// The timestamps of this duration identify it. The frames that are decoded for a segment join last as long.
+/// The timestamps of this duration identify a point of an unresolved frame grid. The frames that are decoded for a
+/// segment join last as long.
 constexpr double grid_estimation_duration_s = 0.18;
 constexpr std::size_t minimum_drift_timestamp_count = 4;
 /// The timestamps of a steady drift are this close to a line. They are rounded twice if the muxer's input is Matroska.
@@ -112,16 +108,19 @@ struct FrameTime {
   /// The source time by the frame's timestamp, minus `counted_time_s` and the origin of the track's frame grid.
   std::optional<double> shift_s;
   bool is_stored = true;
+  /// See GridShift.
+  double grid_shift_s = 0;
 };
 
-/// Returns `offset_s` from the origin of a frame grid. If it is about a whole number of intervals, rounding to that
-/// number recovers the precision that a timestamp in milliseconds lacks.
-double round_to_grid(double offset_s, double interval_s) {
-  const double truncated_ms = std::fmod(1000 * interval_s + 1e-9, 1);
-  const double lace_error_s = (1 + (maximum_lace_size - 1) * truncated_ms) / 1000;
-  const double early_tolerance_s = std::max(std::min(lace_error_s, interval_s / 4), timestamp_precision_s);
-  const double error_s = std::remainder(offset_s, interval_s);
-  return error_s > -early_tolerance_s && error_s < timestamp_precision_s ? offset_s - error_s : offset_s;
+/// Returns `offset_s` from the origin of the track's frame grid. If it is about a whole number of intervals after
+/// `grid_shift_s`, rounding to that number recovers the precision that a timestamp in milliseconds lacks.
+double round_to_grid(double offset_s, double interval_s, double grid_shift_s) {
+  return find_grid_point_s(offset_s - grid_shift_s, interval_s).value_or(offset_s - grid_shift_s) + grid_shift_s;
+}
+
+double find_grid_shift_s(const SourceTrack& track, double time_s) {
+  const auto next = std::ranges::upper_bound(track.grid_shifts, time_s, {}, &GridShift::begin_s);
+  return next == track.grid_shifts.begin() ? 0 : std::prev(next)->shift_s;
 }
 
 /// Returns the shift of the first of `times` more precisely than its own timestamp does: the rounding errors of several
@@ -173,21 +172,23 @@ double measure_time_scale(std::span<const AudioFrame> frames, const SourceTrack&
 void assign_sample_times(std::vector<AudioFrame>& frames, const AVStream& stream, const SourceLayout& layout,
                          const SourceTrack& track, double time_scale) {
   const double origin_s = track.frame_grid_origin_s.value_or(0);
-  const auto get_grid_interval_s = [&](const AVFrame& frame) {
-    const bool is_vorbis = stream.codecpar->codec_id == AV_CODEC_ID_VORBIS;
-    return time_scale * (is_vorbis ? vorbis_frame_size_divisor : frame.nb_samples) / frame.sample_rate;
+  const auto get_interval_s = [&](const AVFrame& frame) {
+    return time_scale * get_grid_interval_s(stream.codecpar->codec_id, frame);
   };
   const auto has_resolved_grid = [&](const AVFrame& frame) {
-    return track.frame_grid_origin_s && get_grid_interval_s(frame) >= minimum_resolved_grid_interval_s;
+    return track.frame_grid_origin_s && get_interval_s(frame) >= minimum_resolved_grid_interval_s;
   };
   std::vector<FrameTime> times;
   for (double counted_time_s = 0; const AudioFrame& audio : frames) {
     const AVFrame& frame = *audio.frame;
-    FrameTime& time = times.emplace_back(FrameTime{counted_time_s, std::nullopt, audio.has_stored_timestamp});
+    FrameTime& time = times.emplace_back(FrameTime{counted_time_s, std::nullopt, audio.has_stored_timestamp,
+                                                   times.empty() ? 0 : times.back().grid_shift_s});
     if (has_timestamp(frame)) {
+      time.grid_shift_s = find_grid_shift_s(track, get_timestamp_s(frame));
       const double offset_s = get_timestamp_s(frame) - origin_s;
       time.shift_s =
-          (has_resolved_grid(frame) ? round_to_grid(offset_s, get_grid_interval_s(frame)) : offset_s) - counted_time_s;
+          (has_resolved_grid(frame) ? round_to_grid(offset_s, get_interval_s(frame), time.grid_shift_s) : offset_s) -
+          counted_time_s;
     }
     counted_time_s += time_scale * get_duration_s(frame);
   }
@@ -198,18 +199,23 @@ void assign_sample_times(std::vector<AudioFrame>& frames, const AVStream& stream
   }
   // The frames before the first timestamp are counted back from it.
   times.front().shift_s = first_timed->shift_s;
+  for (FrameTime& time : std::span(times.begin(), first_timed)) {
+    time.grid_shift_s = first_timed->grid_shift_s;
+  }
 
   double shift_s = 0;
   for (std::size_t index = 0; index < frames.size(); ++index) {
     AVFrame& frame = *frames[index].frame;
     const std::span remaining = std::span(times).subspan(index);
     const double counted_time_s = times[index].counted_time_s;
-    frames[index].is_discontinuous = index == 0 || is_discontinuous(remaining, shift_s);
+    frames[index].is_discontinuous = index == 0 || times[index].grid_shift_s != times[index - 1].grid_shift_s ||
+                                     is_discontinuous(remaining, shift_s);
     if (frames[index].is_discontinuous) {
-      shift_s =
-          track.frame_grid_origin_s && !has_resolved_grid(frame)
-              ? round_to_grid(counted_time_s + estimate_shift_s(remaining), get_grid_interval_s(frame)) - counted_time_s
-              : times[index].shift_s.value();
+      shift_s = track.frame_grid_origin_s && !has_resolved_grid(frame)
+                    ? round_to_grid(counted_time_s + estimate_shift_s(remaining), get_interval_s(frame),
+                                    times[index].grid_shift_s) -
+                          counted_time_s
+                    : times[index].shift_s.value();
     }
     frame.sample_rate = std::max(static_cast<int>(std::lround(frame.sample_rate / time_scale)), 1);
     frame.pts = std::llround((counted_time_s + shift_s) * frame.sample_rate) +

@@ -3,13 +3,12 @@
 #include <optional>
 #include <span>
 
+#include "media/container/audio/frame_grid.hpp"
 #include "media/container/libav.hpp"
 #include "media/container/source_layout.hpp"
 
 namespace playhead {
 
-/// The difference of two Matroska timestamps is wrong by up to 1 ms.
-inline constexpr double timestamp_precision_s = 0.0015;
 /// A smaller difference between a timestamp and the count of samples is always ignored.
 inline constexpr double minimum_gap_s = 0.015;
 

@@ -95,12 +95,15 @@ std::optional<SegmentPackets> read_packets(const SegmentContext& segment, bool i
   const SegmentContext next_segment{demuxer, layout, timeline, index + 1};
   SegmentPackets result;
   std::int64_t size = 0;
+  // The first source frame that get_output_frame() assigns to the segment.
+  const std::int64_t first_number = (segment.get_frames().begin - 1) * layout.frame_step + 1;
   bool has_keyframe = is_at_start;
   while ((result.next = reader.read_packet())) {
     const AVPacket& packet = *result.next;
     // No packet before a keyframe is shown after it.
-    has_keyframe |= has_keyframe_flag(packet) &&
-                    (get_output_frame(segment, packet) <= segment.get_frames().begin || timeline.is_seek_point(index));
+    has_keyframe |=
+        has_keyframe_flag(packet) &&
+        (layout.get_frame_number(get_time_s(segment, packet)) <= first_number || timeline.is_seek_point(index));
     const bool is_past_end = reaches_segment(next_segment, packet);
     if (result.packets.empty() && !is_past_end && !reaches_segment(segment, packet)) {
       demuxer.get_source().trim();

@@ -11,11 +11,28 @@ namespace {
 constexpr std::ptrdiff_t maximum_reorder_distance = 8;
 /// The packets on each side that include all which are shown within that distance.
 constexpr std::size_t neighbour_count = 3 * maximum_reorder_distance;
-constexpr std::size_t maximum_run_size = 300;
 /// No keyframe interval of `source_rendition` is longer.
 constexpr double maximum_interval_duration_s = 30;
 /// Covers an index whose keyframe times are off by a few frames.
 constexpr double keyframe_tolerance_s = 0.5;
+
+/// Returns `count` evenly spaced times within the widest gap of the sorted `timestamps` near `position`, or none if
+/// that gap has no room for them.
+std::vector<std::int64_t> divide_widest_gap(std::span<const std::int64_t> timestamps, std::ptrdiff_t position,
+                                            std::int64_t count) {
+  Interval<std::int64_t> gap;
+  for (std::ptrdiff_t index = std::max(position - maximum_reorder_distance, 1L);
+       index <= position + maximum_reorder_distance && index < std::ssize(timestamps); ++index) {
+    if (timestamps[index] - timestamps[index - 1] > gap.size()) {
+      gap = {timestamps[index - 1], timestamps[index]};
+    }
+  }
+  std::vector<std::int64_t> divisions;
+  for (std::int64_t step = 1; step <= count && gap.size() > count; ++step) {
+    divisions.push_back(gap.begin + av_rescale(gap.size(), step, count + 1));
+  }
+  return divisions;
+}
 
 }  // namespace
 
@@ -85,6 +102,13 @@ bool TimestampRepairer::is_within(const AVPacket& packet, TimeWindow window) con
   return window.begin_s <= time_s && time_s <= window.end_s;
 }
 
+bool TimestampRepairer::is_indexed_keyframe(const AVPacket& packet) const {
+  const double time_s = to_source_time_s(packet.pts, segment_.demuxer.get_video_stream());
+  const SeekPoint& keyframe = find_seek_point(segment_.demuxer.get_keyframes(), time_s + keyframe_tolerance_s);
+  return (packet.flags & AV_PKT_FLAG_KEY) != 0 && std::abs(keyframe.time_s - time_s) <= keyframe_tolerance_s &&
+         time_s <= get_video_end_s() + keyframe_tolerance_s;
+}
+
 double TimestampRepairer::get_frame_duration() const {
   return 1 / (segment_.layout.frames_per_second * av_q2d(segment_.demuxer.get_video_stream().time_base));
 }
@@ -111,13 +135,17 @@ std::vector<std::int64_t> TimestampRepairer::list_intact_timestamps(TimeWindow w
 
 bool TimestampRepairer::repair_run(AVPacket& first, TimeWindow window) {
   has_found_damage_ = true;
+  if (is_indexed_keyframe(first)) {
+    return false;
+  }
   std::vector run{&first};
   for (;; run.push_back(lookahead_[run.size() - 1].get())) {
     fill_lookahead(run.size());
     if (lookahead_.size() < run.size() || is_within(*lookahead_[run.size() - 1], window)) {
       break;
     }
-    if (run.size() == maximum_run_size || (lookahead_[run.size() - 1]->flags & AV_PKT_FLAG_KEY) != 0) {
+    if (static_cast<double>(run.size()) > maximum_interval_duration_s * segment_.layout.frames_per_second ||
+        is_indexed_keyframe(*lookahead_[run.size() - 1])) {
       return false;
     }
   }
@@ -131,6 +159,10 @@ bool TimestampRepairer::repair_run(AVPacket& first, TimeWindow window) {
     for (std::int64_t step = 1; step < step_count && free_timestamps.size() <= run.size(); ++step) {
       free_timestamps.push_back(intact[index - 1] + av_rescale(gap, step, step_count));
     }
+  }
+  if (free_timestamps.size() != run.size() && std::ssize(run) > maximum_reorder_distance) {
+    // The frame rate varies, or frames are missing too.
+    free_timestamps = divide_widest_gap(intact, position, std::ssize(run));
   }
   if (free_timestamps.size() != run.size()) {
     return false;

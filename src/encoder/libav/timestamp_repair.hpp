@@ -33,12 +33,14 @@ class TimestampRepairer {
   TimeWindow get_plausible_window() const;
   double get_video_end_s() const;
   bool is_within(const AVPacket& packet, TimeWindow window) const;
+  /// The index omits a keyframe whose time is out of order, so one that it lists has an intact timestamp.
+  bool is_indexed_keyframe(const AVPacket& packet) const;
   /// In the unit of the timestamps.
   double get_frame_duration() const;
   /// Returns the sorted timestamps of the preceding packets, and the plausible ones of the next `following_count`.
   std::vector<std::int64_t> list_intact_timestamps(TimeWindow window, std::size_t following_count);
   /// Repairs the consecutive packets outside `window` that begin with `first`, and keeps the order of their times.
-  /// Returns false unless their neighbours leave exactly as many times free.
+  /// Returns false if they reach an indexed keyframe, as after a hole, or if their neighbours leave no room for them.
   bool repair_run(AVPacket& first, TimeWindow window);
   std::int64_t find_free_timestamp(TimeWindow window);
 

@@ -19,7 +19,7 @@ class VideoRemuxer {
   Bytes remux_segment(const SegmentContext& segment, EncodeMonitor& monitor);
   /// Returns where reading for `index` begins, unless that is the preceding keyframe.
   std::optional<std::int64_t> find_resume_offset(SegmentIndex index);
-  /// See FilmEncoder::trust_indexed_headers().
+  /// See FilmEncoder::trust_scan().
   void trust_indexed_headers() { trusts_indexed_headers_ = true; }
 
  private:

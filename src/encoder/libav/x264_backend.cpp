@@ -116,7 +116,10 @@ class X264FilmEncoder final : public FilmEncoder {
     return subtitles_.collect_fonts();
   }
 
-  void trust_indexed_headers() override { remuxer_.trust_indexed_headers(); }
+  void trust_scan() override {
+    remuxer_.trust_indexed_headers();
+    alternate_audio_.trust_scan();
+  }
 
   void release_source_bytes() override {
     cache_.clear();

@@ -51,7 +51,7 @@ class OpenFilms {
       films_.insert(id, film, 1);
     }
     if (request.is_scanned) {
-      film->encoder->trust_indexed_headers();
+      film->encoder->trust_scan();
     }
     return *film->encoder;
   }

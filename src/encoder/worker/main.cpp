@@ -15,9 +15,8 @@ namespace playhead {
 namespace {
 
 /// Lets the host's event loop and the short jobs of the remux pool preempt the encoders with which they share cores.
+/// A scan has the same priority, because a lower one starves it on a busy host while viewers get the wrong index.
 constexpr int nice_increment = 5;
-/// A scan gets only the CPU time that the encoders leave.
-constexpr int scan_nice_increment = 19;
 /// `playhead reference` exits with this program's code, so it is that of the other commands.
 constexpr int bad_arguments_exit_code = 2;
 
@@ -64,20 +63,13 @@ void serve_check(HostConnection& host, Backend& backend) {
   host.send_outputs({});
 }
 
-int get_nice_increment(std::string_view command_name) {
-  if (command_name == "scan") {
-    return scan_nice_increment;
-  }
-  return command_name == "remux" ? 0 : nice_increment;
-}
-
 CLI::App* add_sandboxed_command(CLI::App& app, const std::string& name, const std::string& description,
                                 Arguments& arguments, const std::function<void(HostConnection&, Backend&)>& serve) {
   CLI::App* command = app.add_subcommand(name, description + " for the host that started this process");
   command->add_option("--identity", arguments.expected_identity, "The protocol and profile that the host expects")
       ->required();
   return command->callback([&arguments, name, serve] {
-    std::ignore = ::nice(get_nice_increment(name));
+    std::ignore = ::nice(name == "remux" ? 0 : nice_increment);
     run_sandboxed(arguments, serve);
   });
 }

@@ -81,6 +81,17 @@ std::string encode_mastering_display_box(const AVMasteringDisplayMetadata& displ
 
 }  // namespace
 
+void add_dolby_vision_record(AVStream& stream, const SourceLayout& layout) {
+  if (layout.undeclared_dolby_vision_level > 0) {
+    const DolbyVisionRecord record{.dv_version_major = 1,
+                                   .dv_profile = 5,
+                                   .dv_level = static_cast<std::uint8_t>(layout.undeclared_dolby_vision_level),
+                                   .rpu_present_flag = 1,
+                                   .bl_present_flag = 1};
+    add_side_data(stream, AV_PKT_DATA_DOVI_CONF, std::as_bytes(std::span(&record, 1)));
+  }
+}
+
 bool needs_dolby_vision_decoder(const AVStream& stream) {
   const DolbyVisionRecord* record = find_dolby_vision(stream);
   return record != nullptr &&

@@ -10,6 +10,9 @@ namespace playhead {
 
 // What an init segment and a playlist state about HDR video, beyond its transfer function.
 
+/// Gives the video `stream` the configuration record that its container lacks, if `layout` has a level for one.
+void add_dolby_vision_record(AVStream& stream, const SourceLayout& layout);
+
 /// Whether `stream` is Dolby Vision whose base layer shows wrong colours by itself, as in profile 5.
 bool needs_dolby_vision_decoder(const AVStream& stream);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
@@ -22,6 +23,15 @@ struct LateStream {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LateStream, id, offset, continued_id)
 
+/// From the source time `begin_s` on, an audio track's frames are `shift_s` later than the grid of its first frame.
+struct GridShift {
+  double begin_s = 0;
+  double shift_s = 0;
+
+  bool operator==(const GridShift&) const = default;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GridShift, begin_s, shift_s)
+
 /// Where a scan of the whole file has found something that the samples of indexing miss. Indexing reads those parts
 /// too. The catalogue stores this as JSON, and it stays valid under other encoder profiles.
 struct IndexCorrections {
@@ -41,11 +51,19 @@ struct IndexCorrections {
   /// The indexes of the audio files whose bit rate changes.
   std::set<int> variable_rate_file_indexes;
 
+  // These name a track by the id of its stereo rendition.
+  /// The copied tracks that have undecodable AAC frames, or parts that the scan could not read.
+  std::set<std::string> damaged_audio_tracks;
+  /// For a copied track that gains channels after its start, the film time of a frame that has the most.
+  std::map<std::string, double> audio_format_times_s;
+  std::map<std::string, std::vector<GridShift>> grid_shifts;
+
   bool operator==(const IndexCorrections&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(IndexCorrections, jump_offsets, part_end_offsets, late_streams,
                                                 needs_all_headers, false_keyframe_indexes, has_recovery_points,
-                                                caption_channels, variable_rate_file_indexes)
+                                                caption_channels, variable_rate_file_indexes, damaged_audio_tracks,
+                                                audio_format_times_s, grid_shifts)
 
 /// `text` is ScanResult::corrections.
 inline IndexCorrections parse_index_corrections(const std::string& text) {

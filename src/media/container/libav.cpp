@@ -55,6 +55,17 @@ const std::uint8_t* find_side_data(const AVStream& stream, AVPacketSideDataType 
 #endif
 }
 
+void add_side_data(AVStream& stream, AVPacketSideDataType type, std::span<const std::byte> data) {
+#if LIBAVFORMAT_VERSION_MAJOR >= 61
+  AVCodecParameters& codec = *stream.codecpar;
+  std::uint8_t* buffer =
+      av_packet_side_data_new(&codec.coded_side_data, &codec.nb_coded_side_data, type, data.size(), 0)->data;
+#else
+  std::uint8_t* buffer = av_stream_new_side_data(&stream, type, data.size());
+#endif
+  std::ranges::copy(data, reinterpret_cast<std::byte*>(buffer));
+}
+
 Orientation get_orientation(const AVStream& stream) {
   const auto* matrix = reinterpret_cast<const std::int32_t*>(find_side_data(stream, AV_PKT_DATA_DISPLAYMATRIX));
   if (!matrix) {
@@ -68,7 +79,7 @@ Orientation get_orientation(const AVStream& stream) {
 CodecContext open_probing_decoder(const AVStream& stream) {
   const AVCodec* codec = avcodec_find_decoder(stream.codecpar->codec_id);
   CodecContext decoder(avcodec_alloc_context3(codec));
-  check_libav_call(avcodec_parameters_to_context(decoder.get(), stream.codecpar), "configure the video decoder");
+  check_libav_call(avcodec_parameters_to_context(decoder.get(), stream.codecpar), "configure a probing decoder");
   decoder->thread_count = 1;
   decoder->error_concealment = 0;
   decoder->skip_loop_filter = AVDISCARD_ALL;

@@ -72,6 +72,7 @@ std::span<const AVIndexEntry> list_index_entries(const AVStream& stream);
 
 /// Returns null if `stream` has no side data of `type`.
 const std::uint8_t* find_side_data(const AVStream& stream, AVPacketSideDataType type);
+void add_side_data(AVStream& stream, AVPacketSideDataType type, std::span<const std::byte> data);
 
 /// The operations that display a frame upright, in the order in which they apply.
 struct Orientation {
@@ -100,7 +101,7 @@ inline std::string_view get_extradata(const AVCodecParameters& codec) {
   return {reinterpret_cast<const char*>(codec.extradata), static_cast<std::size_t>(codec.extradata_size)};
 }
 
-/// Returns an open decoder with one thread for a few frames of the video `stream`, or null if it cannot be opened.
+/// Returns an open decoder with one thread for a few frames of `stream`, or null if it cannot be opened.
 CodecContext open_probing_decoder(const AVStream& stream);
 
 /// Returns a filter that is not initialized yet. `description` is its name and its options.

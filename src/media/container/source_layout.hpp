@@ -85,10 +85,13 @@ struct SourceTrack {
   /// From 1 to 4 for closed captions, whose `stream_index` is that of the video; otherwise 0.
   int caption_channel = 0;
   std::optional<AlternateAudioFormat> alternate;
+  /// As in IndexCorrections. The shifts are sorted.
+  bool is_damaged = false;
+  std::vector<GridShift> grid_shifts;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceTrack, stream_index, frame_grid_origin_s, file_index,
                                                 data_file_index, extent, audio_file, headers, caption_channel,
-                                                alternate)
+                                                alternate, is_damaged, grid_shifts)
 
 /// A discontinuity in the timestamps of an MPEG transport or program stream.
 struct TimestampJump {
@@ -178,6 +181,8 @@ struct SourceLayout {
   std::vector<int> font_file_indexes;
   /// Present if the film has `source_rendition`.
   std::optional<RemuxFormat> remux_format;
+  /// The level of Dolby Vision 5 whose container has no configuration record; otherwise 0.
+  int undeclared_dolby_vision_level = 0;
   /// Both are sorted.
   std::vector<TimestampJump> timestamp_jumps;
   std::vector<RoundingThreshold> rounding_thresholds;
@@ -209,7 +214,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceLayout, start_s, end_s, fr
                                                 video_frames, tracks, timestamp_jumps, rounding_thresholds,
                                                 poster_file_index, font_file_indexes, remux_format,
                                                 has_false_presentation_times, video_headers, has_all_headers,
-                                                has_in_band_headers, late_streams, parts)
+                                                has_in_band_headers, late_streams, parts, undeclared_dolby_vision_level)
 
 /// The content of MediaIndex::container_state.
 struct ContainerState {

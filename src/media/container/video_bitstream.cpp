@@ -19,6 +19,8 @@ constexpr std::size_t avc_length_size_offset = 4;
 constexpr std::size_t hevc_length_size_offset = 21;
 /// H.264 has 256 ids for picture parameter sets and 32 for sequence parameter sets.
 constexpr std::size_t maximum_parameter_set_count = 288;
+/// The next and last type of HEVC is that of the enhancement layer.
+constexpr int dolby_vision_rpu_type = 62;
 
 /// Removes a big-endian integer of `size` bytes from `input`, or as much of it as there is.
 std::size_t take_integer(std::string_view& input, std::size_t size) {
@@ -66,10 +68,14 @@ std::vector<std::string_view> split_at_start_codes(std::string_view stream) {
   return units;
 }
 
+std::string remove_emulation_prevention(std::string_view payload) {
+  return boost::replace_all_copy(std::string(payload), "\0\0\3"sv, "\0\0"sv);
+}
+
 /// Returns the payload of the first SEI message of `type` in `messages`, which follow a NAL unit's header.
 std::optional<std::string> find_sei_payload(std::string_view messages, std::size_t type) {
   // ITU-T H.264, sections 7.3.1 and 7.3.2.3.1.
-  const std::string unescaped = boost::replace_all_copy(std::string(messages), "\0\0\3"sv, "\0\0"sv);
+  const std::string unescaped = remove_emulation_prevention(messages);
   std::string_view input = unescaped;
   const auto take_value = [&input] {
     std::size_t value = 0;
@@ -235,6 +241,15 @@ std::string VideoBitstream::insert_units(const AVPacket& packet, std::span<const
   return data;
 }
 
+std::string VideoBitstream::find_dolby_vision_rpu(const AVPacket& packet) const {
+  for (const std::string_view unit : split_packet(packet).value_or(Units())) {
+    if (get_hevc_type(unit) == dolby_vision_rpu_type && unit.size() > 2) {
+      return remove_emulation_prevention(unit.substr(2));
+    }
+  }
+  return "";
+}
+
 std::optional<int> VideoBitstream::find_x264_build(const AVPacket& packet) const {
   constexpr std::string_view prefix = "x264 - core ";
   constexpr int avc_sei = 6;
@@ -305,9 +320,8 @@ std::optional<std::string> VideoBitstream::relabel_packet(const AVPacket& packet
     return has_header ? std::optional(run_filter(codec_.codec_id, format, extradata, &packet)) : std::nullopt;
   }
   std::optional<Units> units = split_packet(packet);
-  constexpr int first_dolby_vision_type = 62;
   const auto is_dropped = [&](std::string_view unit) {
-    return drops_dolby_vision && codec_.codec_id == AV_CODEC_ID_HEVC && get_hevc_type(unit) >= first_dolby_vision_type;
+    return drops_dolby_vision && codec_.codec_id == AV_CODEC_ID_HEVC && get_hevc_type(unit) >= dolby_vision_rpu_type;
   };
   if (!units ||
       (std::erase_if(*units, is_dropped) == 0 && length_size_ == 4 && !has_kind(*units, UnitKind::sequence_set))) {

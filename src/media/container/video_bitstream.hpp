@@ -43,6 +43,8 @@ class VideoBitstream {
   void collect_parameter_sets(const AVPacket& packet, std::vector<std::string>& sets) const;
   /// Returns the data of `packet` with the NAL `units` at its start, but after an access unit delimiter.
   std::string insert_units(const AVPacket& packet, std::span<const std::string> units) const;
+  /// Returns the payload of the first reference processing unit of Dolby Vision in a `packet` of HEVC, or nothing.
+  std::string find_dolby_vision_rpu(const AVPacket& packet) const;
   /// Returns the version that x264 has written into an SEI message of `packet`.
   std::optional<int> find_x264_build(const AVPacket& packet) const;
 

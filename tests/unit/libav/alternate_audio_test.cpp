@@ -6,6 +6,7 @@
 
 #include "core/file.hpp"
 #include "media/container/audio/dolby_audio.hpp"
+#include "media/container/index/indexer.hpp"
 #include "unit/libav/film_mutations.hpp"
 
 namespace playhead {
@@ -142,6 +143,22 @@ TEST_P(CopiedAudioTest, HasEachPacketOfTheFileOnceAtItsTime) {
     expect_packets_of_file(file_name, timeline);
     EXPECT_THAT(probe_output(),
                 testing::StartsWith(fmt::format("{},{}", kind.codecs.substr(0, 4), kind.channel_count)));
+    // A decoder's noise and its first overlap depend on where it starts, so the file is decoded from the same packet.
+    const std::vector<AudioPacket> packets = list_audio_packets(file_name);
+    for (const SegmentIndex point : timeline.get_seek_points()) {
+      write_file(workspace.get_path("output.mp4"),
+                 film.join_segments({segments.begin() + point.value, segments.end()}, copy_rendition));
+      const auto first =
+          std::ranges::find(packets, list_audio_packets("output.mp4").at(0).checksum, &AudioPacket::checksum);
+      const std::string expected = workspace.run_command(fmt::format(
+          R"(ffmpeg -v error -i {} -vn -c copy -copyinkf -bsf:a 'noise=drop=lt(n\,{})' -f nut - | ffmpeg -v error -flags2 +skip_manual -i - -f f32le -)",
+          file_name, first - packets.begin()));
+      const std::string decoded =
+          workspace.run_command("ffmpeg -v error -flags2 +skip_manual -i output.mp4 -f f32le -");
+      const std::size_t size = std::min(decoded.size(), expected.size());
+      EXPECT_GT(size, (8.9 - timeline.get_segment_start_s(point)) * 44100 * kind.channel_count * sizeof(float));
+      EXPECT_TRUE(decoded.substr(0, size) == expected.substr(0, size)) << point.value;
+    }
     // A player that seeks needs no earlier segment.
     for (const SegmentIndex index : {SegmentIndex(1), timeline.get_end() - 2}) {
       const std::string mp4 = film.join_segments({segments.at(index.value)}, copy_rendition);
@@ -209,6 +226,83 @@ TEST_F(AlternateAudioTest, MissingAndDamagedFramesAreFilled) {
     make_segments(film, copy_rendition);
     expect_packets_of_file("film.mkv", film.media.info.timeline, 1);
     EXPECT_LT(measure_tone_error({2.1, 3.1}, std::array<double, 6>{}), 1e-4);
+  }
+}
+
+TEST_F(AlternateAudioTest, AacFramesThatDoNotDecodeAreReplacedBeforeAndAfterTheScan) {
+  for (const std::string file_name : {"film.mkv", "film.mp4"}) {
+    SCOPED_TRACE(file_name);
+    workspace.generate_film({file_name, video_options, surround_filter + " -c:a aac"});
+    std::string content = read_file(workspace.get_path(file_name));
+    const std::vector<ByteRange> packets = list_packets(workspace, file_name, "a");
+    std::mt19937 random(1);
+    for (std::size_t index = 20; index < packets.size(); index += 10) {
+      std::generate_n(&content[packets[index].begin + 4 + index % 50], 16, std::ref(random));
+    }
+    write_file(workspace.get_path(file_name), content);
+    ASSERT_NE(workspace.run_command("ffmpeg -v fatal -xerror -i " + file_name + " -vn -f null -; echo $?"), "0\n");
+
+    IndexedFilm film(workspace.get_path(file_name));
+    const std::vector<RenditionBytes> segments = make_segments(film, copy_rendition);
+    const std::string decoded = workspace.run_command("ffmpeg -v fatal -xerror -i output.mp4 -f s16le -");
+    EXPECT_EQ(decoded.size(), list_audio_packets("output.mp4").size() * 1024 * 6 * 2);
+
+    film.scan_and_correct();
+    const auto encoder = film.open_encoder();
+    encoder->trust_scan();
+    EncodeMonitor monitor;
+    for (SegmentIndex index; const RenditionBytes& expected : segments) {
+      EXPECT_TRUE(encoder->encode_segment(index, {copy_rendition}, monitor) == expected) << index.value;
+      ++index;
+    }
+  }
+}
+
+TEST_F(AlternateAudioTest, TheScanMeasuresTheBitRatesOfACopy) {
+  const std::string options = R"(-af 'aeval=gt(t\,20)*lt(t\,28)*(random(0)-0.5)' -ac 2 -c:a aac -b:a 256k)";
+  workspace.generate_film({"film.mkv", video_options, options, "24", "null", 30});
+  workspace.run_command("ffmpeg -v error -i film.mkv -c copy film.mp4 -c copy -an dubbed.mkv -c copy -vn dubbed.mka");
+  for (const std::string file_name : {"film.mkv", "film.mp4", "dubbed.mkv"}) {
+    SCOPED_TRACE(file_name);
+    IndexedFilm film(workspace.get_path(file_name));
+    if (file_name == "dubbed.mkv") {
+      film.source.scan_directory();
+      film.media = build_media_index(film.source);
+    }
+    const ScanResult result = film.scan_and_correct();
+    EXPECT_EQ(result.corrections, "");
+    result.apply_bit_rates(film.media.info);
+    double bit_count = 0;
+    double peak = 0;
+    for (SegmentIndex index; const RenditionBytes& segment : make_segments(film, copy_rendition)) {
+      const double segment_bit_count = 8 * static_cast<double>(segment.at(copy_rendition).size());
+      bit_count += segment_bit_count;
+      peak = std::max(peak, segment_bit_count / film.media.info.timeline.get_segment_duration_s(index));
+      ++index;
+    }
+    const Rendition& rendition = film.media.info.get_rendition(copy_rendition);
+    EXPECT_NEAR(rendition.bits_per_second, bit_count / 30, 0.05 * bit_count / 30);
+    EXPECT_NEAR(rendition.peak_bits_per_second, peak, 0.05 * peak);
+  }
+}
+
+TEST_F(AlternateAudioTest, TheScanDeclaresTheMostChannelsOfACopy) {
+  for (const std::string codec : {"ac3", "eac3"}) {
+    const std::string encode = "ffmpeg -v error -f lavfi -i sine=r=48000:d=3 -f " + codec;
+    workspace.run_command(
+        fmt::format("({0} -ac 2 -b:a 192k - && {0} -ac 6 -b:a 448k - && {0} -ac 2 -b:a 192k -) > sound", encode));
+    for (const std::string file_name : {"film.mkv", "film.ts"}) {
+      SCOPED_TRACE(fmt::format("{} {}", codec, file_name));
+      IndexedFilm film(workspace.generate_film(
+          {file_name, video_options, "-map 0 -map 2 -c:a copy", "24", "null", 9, "-f " + codec + " -i sound"}));
+      const ScanResult result = film.scan_and_correct();
+      result.apply_bit_rates(film.media.info);
+      const Rendition& rendition = film.media.info.get_rendition(copy_rendition);
+      EXPECT_EQ(rendition.channel_count, 6);
+      EXPECT_GT(rendition.peak_bits_per_second, 380'000);
+      make_segments(film, copy_rendition);
+      expect_packets_of_file(file_name, film.media.info.timeline);
+    }
   }
 }
 

@@ -61,12 +61,15 @@ TEST_F(DecoderStateTest, TheoraGivesTheSameBytesInEveryRun) {
 /// that `remux_command` has stored. A shift of 1 ms is a step of 2.8.
 double measure_largest_phase_step(const FilmWorkspace& workspace, const std::string& audio_options,
                                   const std::string& remux_command = "mkvmerge -q -o film.mkv film.mp4",
-                                  double frequency_hz = 440) {
+                                  double frequency_hz = 440, bool is_scanned = false) {
   workspace.run_command(fmt::format(
       "ffmpeg -v error -y -f lavfi -i color=s=32x32:r=24000/1001 -f lavfi -i sine=r=48000 -t 30 -c:v libx264 -g 50 {} "
       "film.mp4 && {}",
       audio_options, remux_command));
   IndexedFilm film(workspace.get_path("film.mkv"));
+  if (is_scanned) {
+    film.scan_and_correct();
+  }
   const std::vector<float> samples = workspace.decode_samples(film.join_segments(film.play_through(), audio_rendition));
   const auto correlate_block = [&](int block) {
     std::complex<double> sum;
@@ -95,6 +98,19 @@ TEST_F(DecoderStateTest, AudioThatIsOffItsFirstFrameGridKeepsItsPhase) {
       measure_largest_phase_step(workspace, R"(-c:a ac3 -bsf:a 'setts=ts=TS+gte(N\,2)*DURATION*327/32' -f matroska)",
                                  "cp film.mp4 film.mkv"),
       0.2);
+}
+
+TEST_F(DecoderStateTest, AppendedFilesKeepTheirPhaseAfterTheScan) {
+  // The first file ends before the measured blocks. Its frames are on another grid than the second's.
+  for (const auto& [codec, shift_ms] :
+       {std::pair<std::string, int>("aac", 2), {"aac -ar 44100", 7}, {"truehd -strict -2", 7}, {"libvorbis", 5}}) {
+    const std::string command = fmt::format(
+        "ffmpeg -v error -y -i film.mp4 -t 0.2 -c copy first.mkv && "
+        "mkvmerge -q -o film.mkv first.mkv + --sync 1:{} film.mp4",
+        shift_ms);
+    EXPECT_LT(measure_largest_phase_step(workspace, "-bf 0 -f matroska -c:a " + codec, command, 440, true), 0.2)
+        << codec;
+  }
 }
 
 TEST_F(DecoderStateTest, FramesShorterThanTwoTimestampUnitsKeepTheirPhaseAtEveryJoin) {

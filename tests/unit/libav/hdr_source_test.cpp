@@ -52,9 +52,11 @@ std::string make_hdr10_plus_unit(int frame_number) {
 
 /// Returns a reference processing unit with linear curves whose offsets depend on `frame_number`. Its checksum is
 /// wrong.
-std::string make_dolby_vision_unit(int frame_number) {
-  std::string bits = "000010" + format_bits(18, 11) + "00010000" + "1000" + format_golomb_code(23) + "010" +
-                     format_golomb_code(2) + format_golomb_code(2) + format_golomb_code(4) + "000001" + "10111";
+std::string make_dolby_vision_unit(int profile, int frame_number) {
+  // Profile 5 has `vdr_rpu_profile` 0, and a base layer with the full range.
+  std::string bits = "000010" + format_bits(18, 11) + (profile == 5 ? "00000000" : "00010000") + "1000" +
+                     format_golomb_code(23) + (profile == 5 ? "011" : "010") + format_golomb_code(2) +
+                     format_golomb_code(2) + format_golomb_code(4) + "000001" + "10111";
   for (int component = 0; component < 3; ++component) {
     bits += "1" + format_bits(0, 10) + format_bits(1023, 10);
   }
@@ -79,6 +81,7 @@ struct HdrKind {
   bool has_hdr10_plus = false;
   int dolby_vision_profile = 0;
   int compatibility_id = 0;
+  bool has_dolby_vision_record = true;
 };
 
 void PrintTo(const HdrKind& kind, std::ostream* stream) { *stream << kind.name; }
@@ -97,6 +100,19 @@ const std::vector<HdrKind> hdr_kinds{
      .codecs = "dvh1.05.06",
      .side_data = "poly_coef=100 ",
      .dolby_vision_profile = 5},
+    {.name = "DolbyVision5WithoutRecord",
+     .options = hevc + " -color_range pc",
+     .codecs = "dvh1.05.01",
+     .side_data = "poly_coef=100 ",
+     .dolby_vision_profile = 5,
+     .has_dolby_vision_record = false},
+    {.name = "DolbyVision8WithSdr",
+     .options = hevc + " -color_primaries bt709 -colorspace bt709 -color_trc bt709",
+     .range = VideoRange::sdr,
+     .supplemental_codecs = "dvh1.08.06/db2g",
+     .side_data = "poly_coef=100 ",
+     .dolby_vision_profile = 8,
+     .compatibility_id = 2},
     {.name = "DolbyVision8WithHdr10Plus",
      .options = hdr10,
      .supplemental_codecs = "dvh1.08.06/db1p",
@@ -136,7 +152,7 @@ class HdrFilmTest : public testing::Test {
     } else {
       workspace.run_command(encode + kind.options + " film.mp4");
     }
-    if (kind.dolby_vision_profile != 0) {
+    if (kind.dolby_vision_profile != 0 && kind.has_dolby_vision_record) {
       add_dolby_vision_record(kind);
     }
     workspace.run_command("ffmpeg -v error -i film.mp4 -c copy film.mkv");
@@ -191,7 +207,9 @@ class HdrFilmTest : public testing::Test {
       stream += is_slice && kind.has_hdr10_plus ? encode_unit(make_hdr10_plus_unit(frame_number)) : "";
       stream += plain.substr(begin, end - begin);
       stream += is_slice && kind.dolby_vision_profile == 7 ? encode_unit(enhancement_layer_unit) : "";
-      stream += is_slice && kind.dolby_vision_profile != 0 ? encode_unit(make_dolby_vision_unit(frame_number)) : "";
+      stream += is_slice && kind.dolby_vision_profile != 0
+                    ? encode_unit(make_dolby_vision_unit(kind.dolby_vision_profile, frame_number))
+                    : "";
       frame_number += is_slice ? 1 : 0;
     }
     return stream;
@@ -255,9 +273,16 @@ TEST_F(HdrFilmTest, DolbyVision7IsItsBaseLayer) {
   EXPECT_EQ(rendition.video_range, VideoRange::pq);
   EXPECT_EQ(rendition.supplemental_codecs, "");
 
-  const std::string output = film.join_segments(remux_film(film), source_rendition);
-  EXPECT_THAT(output, Not(HasSubstr(enhancement_layer_unit)));
-  EXPECT_EQ(describe_output(output), describe_frames("plain.hevc"));
+  const std::vector<RenditionBytes> segments = remux_film(film);
+  EXPECT_THAT(film.join_segments(segments, source_rendition), Not(HasSubstr(enhancement_layer_unit)));
+  const std::vector<std::string> expected = describe_frames("plain.hevc");
+  const Timeline& timeline = film.media.info.timeline;
+  ASSERT_EQ(timeline.get_seek_points().size(), 3);
+  for (const SegmentIndex point : timeline.get_seek_points()) {
+    EXPECT_EQ(describe_output(film.join_segments({segments.begin() + point.value, segments.end()}, source_rendition)),
+              std::vector(expected.begin() + timeline.get_first_frame(point), expected.end()))
+        << point.value;
+  }
   EXPECT_THAT(probe_stream("output.mp4"), Not(HasSubstr("dv_profile")));
 }
 
@@ -273,6 +298,19 @@ TEST_F(HdrFilmTest, DolbyVision5RefusesOnlyTranscodes) {
   EncodeMonitor monitor;
   EXPECT_THAT([&] { film.encode_segment(*film.open_encoder(), 0); }, throws_error(ErrorCode::unsupported_media));
   EXPECT_THAT([&] { film.open_encoder()->make_poster(monitor); }, throws_error(ErrorCode::unsupported_media));
+}
+
+TEST_F(HdrFilmTest, WithoutARecordOnlyDolbyVision5RefusesTranscodes) {
+  for (const int profile : {5, 7, 8}) {
+    workspace.run_command("rm -f film.* plain.hevc");
+    generate_films(
+        {.options = profile == 5 ? hevc : hdr10, .dolby_vision_profile = profile, .has_dolby_vision_record = false});
+    workspace.run_command("ffmpeg -v error -i film.mp4 -c copy film.ts");
+    for (const char* file_name : {"film.mp4", "film.mkv", "film.ts", "film.hevc"}) {
+      EXPECT_EQ(IndexedFilm(workspace.get_path(file_name)).media.info.transcode_refusal.empty(), profile != 5)
+          << profile << ' ' << file_name;
+    }
+  }
 }
 
 TEST_F(HdrFilmTest, LabelsAndMetadataThatOnlyTheContainerHasAreKept) {

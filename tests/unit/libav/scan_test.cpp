@@ -26,6 +26,20 @@ TEST_F(ScanTest, ARightIndexNeedsNoCorrection) {
   }
 }
 
+TEST_F(ScanTest, IntactAndStretchedAudioNeedsNoCorrection) {
+  for (const std::string codec : {"aac", "aac -ar 44100", "eac3 -ar 44100", "libopus", "libvorbis", "flac",
+                                  "libmp3lame", "pcm_s16le", "truehd -strict -2", "dca -strict -2"}) {
+    workspace.run_command(fmt::format(
+        "ffmpeg -v error -y -f lavfi -i color=s=32x32:r=24 -f lavfi -i sine=r=48000 -t 20 -c:v libx264 -g 50 -c:a {} "
+        "film.mkv && mkvmerge -q -o laced.mkv film.mkv && mkvmerge -q -o stretched.mkv --sync 1:0,1001/1000 film.mkv",
+        codec));
+    for (const char* file_name : {"film.mkv", "laced.mkv", "stretched.mkv"}) {
+      EXPECT_EQ(IndexedFilm(workspace.get_path(file_name)).scan_and_correct().corrections, "")
+          << codec << ' ' << file_name;
+    }
+  }
+}
+
 TEST_F(ScanTest, ADamagedTimestampIsNoJump) {
   std::string film = read_file(
       workspace.generate_film({.file_name = "film.ts", .audio_options = "-c:a mp2 -muxrate 4M", .duration_s = 40}));

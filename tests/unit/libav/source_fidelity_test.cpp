@@ -358,6 +358,32 @@ TEST_F(SourceFidelityTest, ARunOfDamagedTimestampsKeepsItsOrder) {
   }
 }
 
+TEST_F(SourceFidelityTest, ARunOfDamagedTimestampsAcrossKeyframesCostsOnlyTheirSeekPoints) {
+  for (const std::string options : {"-bf 0 -f matroska", "-bf 3 -f matroska", "-bf 3 -f mp4"}) {
+    encode_video(fmt::format("{} -b_strategy 0 -g 48 {}", h264, options), "plain", "48");
+    for (const auto& [number, count] : {std::pair(80, 30), {96, 20}, {30, 130}, {10, 310}, {500, 40}}) {
+      SCOPED_TRACE(fmt::format("{} {}", options, number));
+      write_damaged_film(number, 1000, options, count);
+      ASSERT_TRUE(remux_file("film"));
+      expect_frames_of_ffmpeg("plain");
+    }
+  }
+}
+
+TEST_F(SourceFidelityTest, ARunOfDamagedTimestampsAtAVariableRateKeepsEveryFrame) {
+  const std::string options = "-bf 0 -f matroska";
+  encode_video(fmt::format(R"({} -g 48 -vf 'select=mod(n+1\,5)' -fps_mode vfr {})", h264, options), "plain");
+  write_damaged_film(80, 1000, options, 30);
+  ASSERT_TRUE(remux_file("film"));
+  const std::vector<DecodedPicture> expected = decode_file("plain");
+  const std::vector<DecodedPicture> pictures = decode_segments();
+  ASSERT_EQ(pictures.size(), expected.size());
+  for (std::size_t index = 0; index < pictures.size(); ++index) {
+    EXPECT_EQ(pictures[index].checksum, expected[index].checksum) << index;
+    EXPECT_NEAR(pictures[index].time_ms, expected[index].time_ms, 1000.0 / 24) << index;
+  }
+}
+
 TEST_F(SourceFidelityTest, ALastFrameAfterAStillPictureKeepsItsTime) {
   for (const std::string file_name : {"film.mkv", "film.mp4"}) {
     encode_video(h264 + R"( -bf 3 -b_strategy 0 -g 96 -vf 'setpts=PTS+5/TB*eq(N\,287)' -fps_mode passthrough)",
@@ -419,6 +445,13 @@ TEST_F(SourceFidelityTest, KeyframesInQuickSuccessionLeaveEveryTimestampAsItIs) 
       expect_frames_of_ffmpeg(file_name);
     }
   }
+}
+
+TEST_F(SourceFidelityTest, AKeyframeThatIsNoSeekPointLosesNoFrameAbove30FramesPerSecond) {
+  encode_video(h264 + " -bf 0 -g 999 -force_key_frames 0,1,3,5,7,9,11", "film.mkv", "48");
+  ASSERT_TRUE(remux_file("film.mkv"));
+  ASSERT_FALSE(film->media.info.timeline.is_seek_point(SegmentIndex(1)));
+  expect_frames_of_ffmpeg("film.mkv");
 }
 
 TEST_F(SourceFidelityTest, AnIndexThatListsEveryFrameGivesNoSource) {

@@ -7,6 +7,7 @@
 #include "media/container/audio/audio_file.hpp"
 #include "media/container/audio/audio_packets.hpp"
 #include "media/container/audio/dolby_audio.hpp"
+#include "media/container/audio/frame_grid.hpp"
 #include "media/container/bit_reader.hpp"
 #include "media/container/index/source_bit_rate.hpp"
 
@@ -22,10 +23,7 @@ constexpr std::int64_t typical_channel_bits_per_second = 80'000;
 constexpr std::int64_t maximum_channel_bits_per_second = 288'000;
 /// The timestamps of a dub that was stretched from 25 to 24 frames per second leave the frame grid within this time.
 constexpr double probe_duration_s = 0.05;
-/// The difference of two Matroska timestamps is wrong by up to 1 ms.
-constexpr double timestamp_precision_s = 0.0015;
-/// libavformat truncates the duration of each of the up to 8 frames in a Matroska lace to milliseconds.
-constexpr int maximum_lace_size = 8;
+constexpr std::int64_t filling_channel_bits_per_second = 96'000;
 
 struct Alternate {
   Rendition rendition;
@@ -76,6 +74,8 @@ Alternate describe_surround_transcode(Rendition track) {
 /// What the choice between a copy and a transcode depends on.
 struct TrackProbe {
   const AVCodecParameters& codec;
+  /// The first reads only at the track's start.
+  std::function<std::vector<Packet>(TimeWindow)> read_first_packets;
   std::function<std::vector<Packet>(TimeWindow)> read_packets;
   std::function<double()> estimate_bit_rate;
   /// Source times of the first packet and of a late one.
@@ -85,14 +85,19 @@ struct TrackProbe {
 
 std::optional<Alternate> describe_copy(const TrackProbe& probe, const Rendition& track, const SourceLayout& layout) {
   const AVCodecID codec = probe.codec.codec_id;
-  const bool is_aac = codec == AV_CODEC_ID_AAC && probe.codec.extradata_size > 0;
-  if (!is_aac && codec != AV_CODEC_ID_AC3 && codec != AV_CODEC_ID_EAC3) {
+  const bool has_aac = codec == AV_CODEC_ID_AAC && probe.codec.extradata_size > 0;
+  if (!has_aac && codec != AV_CODEC_ID_AC3 && codec != AV_CODEC_ID_EAC3) {
     return std::nullopt;
   }
   const double begin_s = std::max(probe.first_time_s, layout.start_s);
-  const std::vector<Packet> packets = probe.read_packets({begin_s, begin_s + probe_duration_s});
+  const std::vector<Packet> packets = probe.read_first_packets({begin_s, begin_s + probe_duration_s});
   std::optional<Alternate> copy =
-      is_aac ? describe_aac_copy(probe.codec, track, probe.estimate_bit_rate()) : describe_dolby_copy(packets, track);
+      has_aac ? describe_aac_copy(probe.codec, track, probe.estimate_bit_rate()) : describe_dolby_copy(packets, track);
+  const std::map<std::string, double>& format_times_s = layout.corrections.audio_format_times_s;
+  if (const auto found = format_times_s.find(track.id.value); copy && found != format_times_s.end()) {
+    const double time_s = layout.start_s + found->second;
+    copy = describe_dolby_copy(probe.read_packets({time_s, time_s + probe_duration_s}), track).value_or(*copy);
+  }
   if (!copy) {
     return std::nullopt;
   }
@@ -149,10 +154,12 @@ std::optional<Alternate> describe_embedded_alternate(Demuxer& demuxer, const Ren
   const TrackProbe probe{
       *demuxer.get_initial_stream(track.stream_index).codecpar,
       [&](TimeWindow window) { return read_first_packets(demuxer, layout, track, window); },
+      [&](TimeWindow window) { return read_audio_packets(demuxer, layout, track, window.begin_s, window); },
       [&] {
         return demuxer.has_framed_packets() ? estimate_stream_bit_rates(demuxer, layout).at(track.stream_index) : 0;
       },
-      track.extent.first.time_s, track.extent.last.time_s};
+      track.extent.first.time_s,
+      track.extent.last.time_s};
   return track.extent.is_empty() ? std::nullopt : describe_alternate(probe, stereo, layout);
 }
 
@@ -165,9 +172,11 @@ std::optional<Alternate> describe_file_alternate(SourceReader& source, const Ren
   AudioFileReader reader(cache, track, layout);
   const AVCodecParameters& codec = *reader.get_stream().codecpar;
   const double first_time_s = file.first_time_s - file.start_s + layout.start_s;
-  return describe_alternate({codec, [&reader](TimeWindow window) { return reader.read_packets(window); },
-                             [&codec] { return static_cast<double>(codec.bit_rate); }, first_time_s, first_time_s},
-                            stereo, layout);
+  return describe_alternate(
+      {codec, [&reader](TimeWindow window) { return reader.read_packets(window); },
+       [&](TimeWindow window) { return AudioFileReader(cache, track, layout).read_packets(window); },
+       [&codec] { return static_cast<double>(codec.bit_rate); }, first_time_s, first_time_s},
+      stereo, layout);
 }
 
 double get_frame_position(const AlternateAudioFormat& format, const SourceLayout& layout, double time_s) {
@@ -213,18 +222,22 @@ std::optional<std::int64_t> find_audio_frame_number(const AlternateAudioFormat& 
   return is_on_grid ? std::optional(round_to_audio_frame(format, layout, time_s)) : std::nullopt;
 }
 
+std::int64_t get_filling_bit_rate(const Rendition& copy) {
+  return filling_channel_bits_per_second * (copy.channel_count <= 2 ? copy.channel_count : surround_channel_count);
+}
+
 bool can_copy_audio_packet(const AlternateAudioFormat& format, const AVStream& stream, const AVPacket& packet) {
   const std::string_view data = get_packet_data(packet);
   if (get_changed_codec(packet)) {
     return false;
   }
-  if (format.frame_size == dolby_frame_size) {
+  if (!is_aac(format)) {
     // A decoder mutes a frame whose checksum is wrong, and follows a change of the channels.
     const std::optional<DolbyAudioFormat> dolby = parse_dolby_audio(data);
     return dolby && dolby->sample_rate == format.sample_rate &&
            (!dolby->is_enhanced || decode_base64(format.configuration).substr(4, 4) == "dec3");
   }
-  // Browsers end playback at a malformed AAC frame, such as one in a hole of an incomplete download.
+  // Some frames that end in a hole of an incomplete download decode to noise.
   constexpr std::size_t hole_size = 8;
   const std::string_view configuration = get_side_data(packet, AV_PKT_DATA_NEW_EXTRADATA);
   const bool has_sync_word = data.size() > 1 && data[0] == '\xFF' && (data[1] & 0xF0) == 0xF0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "media/audio_format.hpp"
 #include "media/container/demux/demuxer.hpp"
 
 namespace playhead {
@@ -16,7 +17,12 @@ std::optional<std::int64_t> find_audio_frame_number(const AlternateAudioFormat& 
 /// The same for the nearest frame.
 std::int64_t round_to_audio_frame(const AlternateAudioFormat& format, const SourceLayout& layout, double time_s);
 
-/// Whether `packet` of `stream` is an intact frame that the init segment of `format` describes.
+inline bool is_aac(const AlternateAudioFormat& format) { return format.frame_size == aac_frame_size; }
+
+/// Returns the bit rate of the frames that are encoded where `copy` can take none from the film.
+std::int64_t get_filling_bit_rate(const Rendition& copy);
+
+/// Whether `packet` of `stream` is a frame that the init segment of `format` describes. See also AacVerifier.
 bool can_copy_audio_packet(const AlternateAudioFormat& format, const AVStream& stream, const AVPacket& packet);
 
 }  // namespace playhead

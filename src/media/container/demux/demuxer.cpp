@@ -1,6 +1,7 @@
 #include "media/container/demux/demuxer.hpp"
 
 #include "media/container/demux/box_reader.hpp"
+#include "media/container/hdr_metadata.hpp"
 #include "media/container/index/late_streams.hpp"
 #include "media/container/index/matroska_scan.hpp"
 #include "media/container/index/video_selection.hpp"
@@ -73,6 +74,7 @@ Demuxer::Demuxer(BlockCache& source, const SourceLayout& layout, std::optional<B
   }
   stream_count_ = static_cast<int>(get_format().nb_streams);
   video_stream_ = &select_video_stream(input_);
+  add_dolby_vision_record(*video_stream_, layout);
   for (const AVStream* stream : get_streams()) {
     AVStream& copy = *avformat_new_stream(initial_streams_.get(), nullptr);
     check_libav_call(avcodec_parameters_copy(copy.codecpar, stream->codecpar), "copy the codec parameters");

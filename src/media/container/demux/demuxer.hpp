@@ -11,7 +11,7 @@ class Demuxer {
  public:
   /// Reads the header, the index and the time of the first frame. Throws ErrorCode::unsupported_media. Of `layout`,
   /// which must outlive this, it uses the scanned entries, the late streams and what indexing found about the
-  /// timestamps and the parts. With `part`, it reads only that range, which must be MPEG-TS.
+  /// timestamps, the parts and Dolby Vision. With `part`, it reads only that range, which must be MPEG-TS.
   Demuxer(BlockCache& source, const SourceLayout& layout, std::optional<ByteRange> part = {});
   Demuxer(const Demuxer&) = delete;
   Demuxer& operator=(const Demuxer&) = delete;

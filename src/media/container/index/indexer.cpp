@@ -4,6 +4,7 @@
 #include "media/container/audio/audio_tracks.hpp"
 #include "media/container/demux/box_reader.hpp"
 #include "media/container/hdr_metadata.hpp"
+#include "media/container/index/dolby_vision_probe.hpp"
 #include "media/container/index/index_scan.hpp"
 #include "media/container/index/late_streams.hpp"
 #include "media/container/index/segment_sources.hpp"
@@ -105,6 +106,16 @@ MeasuredFilm measure_parts(std::optional<Demuxer>& demuxer, BlockCache& cache, C
   return film;
 }
 
+void apply_audio_corrections(SourceLayout& layout) {
+  for (auto& [id, track] : layout.tracks) {
+    track.is_damaged = layout.corrections.damaged_audio_tracks.contains(id.value);
+    if (const auto found = layout.corrections.grid_shifts.find(id.value);
+        found != layout.corrections.grid_shifts.end()) {
+      track.grid_shifts = found->second;
+    }
+  }
+}
+
 }  // namespace
 
 MediaIndex build_media_index(SourceReader& source, const std::string& corrections) {
@@ -141,6 +152,7 @@ MediaIndex build_media_index(SourceReader& source, const std::string& correction
   index_stream_headers(demuxer, std::move(header_recorders), state.layout);
   info.timeline = timeline;
   info.renditions = list_video_renditions(demuxer);
+  probe_dolby_vision(demuxer, state.layout);
   if (needs_dolby_vision_decoder(demuxer.get_video_stream())) {
     info.transcode_refusal = "Dolby Vision profile 5 has no HDR10, HLG or SDR base layer to transcode";
   }
@@ -155,6 +167,7 @@ MediaIndex build_media_index(SourceReader& source, const std::string& correction
   info.title = get_title(demuxer);
   std::vector<SegmentSource> segments = locate_segment_sources(demuxer, state.layout, info);
   add_audio_file_tracks(source, sidecars, info, state.layout);
+  apply_audio_corrections(state.layout);
   add_alternate_audio(demuxer, source, info, state.layout);
   for (const Sidecar& sidecar : sidecars) {
     if (sidecar.kind == SidecarKind::poster) {

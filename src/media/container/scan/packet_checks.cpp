@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "media/container/caption_data.hpp"
+#include "media/container/scan/audio_checks.hpp"
 #include "media/container/scan/mpeg_checks.hpp"
 #include "media/container/video_bitstream.hpp"
 
@@ -177,6 +178,7 @@ class BitRateMeter final : public PacketCheck {
 PacketChecks make_packet_checks(const ScanContext& context) {
   const AVCodecParameters& video = *context.demuxer.get_video_stream().codecpar;
   PacketChecks checks = make_mpeg_checks(context);
+  std::ranges::move(make_audio_checks(context), std::back_inserter(checks));
   if (can_have_header_units(video) && !context.layout.has_all_headers) {
     checks.push_back(std::make_unique<HeaderCheck>(context));
   }

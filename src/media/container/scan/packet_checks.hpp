@@ -23,8 +23,8 @@ class PacketCheck {
   explicit PacketCheck(const ScanContext& context) : context_(context) {}
   virtual ~PacketCheck() = default;
 
-  virtual void add_video_packet(const AVPacket& packet) = 0;
-  /// Is not called for Matroska, MP4 and AVI.
+  virtual void add_video_packet(const AVPacket& /*packet*/) {}
+  /// Is not called for MP4 and AVI.
   virtual void add_other_packet(const AVPacket& /*packet*/) {}
   virtual void finish() {}
 

@@ -3,6 +3,7 @@
 #include "media/container/audio/audio_file.hpp"
 #include "media/container/index/indexer.hpp"
 #include "media/container/index/late_streams.hpp"
+#include "media/container/scan/audio_checks.hpp"
 #include "media/container/scan/packet_checks.hpp"
 
 namespace playhead {
@@ -27,8 +28,9 @@ Json describe_index(const MediaIndex& index) {
   return {info, timeline.cuts ? Json(*timeline.cuts) : Json(), parse_container_state(index.container_state).layout};
 }
 
-/// Reads the film's own file once, and adds to `corrections` where it contradicts `index`. Returns its bit rates.
-ScanResult check_index(SourceReader& film, const MediaIndex& index, IndexCorrections& corrections) {
+/// Reads the film's own file once, and adds to `corrections` where it contradicts `index`. Adds its bit rates to
+/// `result`.
+void check_index(SourceReader& film, const MediaIndex& index, IndexCorrections& corrections, ScanResult& result) {
   ContainerState state = parse_container_state(index.container_state);
   BlockCache cache(film, std::move(state.header_blocks));
   cache.set_sequential();
@@ -37,14 +39,8 @@ ScanResult check_index(SourceReader& film, const MediaIndex& index, IndexCorrect
     corrections.late_streams.push_back(stream);
   }
 
-  ScanResult result;
-  const PacketChecks checks = make_packet_checks({demuxer, state.layout, index.info, corrections, result});
-  for (AVStream* stream : demuxer.get_streams()) {
-    // No check needs them, and libavformat would add each to its index.
-    if (demuxer.has_framed_packets() && stream != &demuxer.get_video_stream()) {
-      stream->discard = AVDISCARD_ALL;
-    }
-  }
+  const ScanContext context{demuxer, state.layout, index.info, corrections, result};
+  const PacketChecks checks = make_packet_checks(context);
   demuxer.seek_to_start();
   std::int64_t offset = 0;
   while (const Packet packet = demuxer.read_packet()) {
@@ -58,7 +54,7 @@ ScanResult check_index(SourceReader& film, const MediaIndex& index, IndexCorrect
     }
   }
   std::ranges::for_each(checks, &PacketCheck::finish);
-  return result;
+  check_indexed_audio(demuxer, context);
 }
 
 /// Returns the index of `film` with `corrections`, but keeps the false keyframes of `previous` if without the new ones
@@ -82,13 +78,18 @@ ScanResult scan_source(SourceReader& source, const MediaIndex& index, const std:
       accepted.variable_rate_file_indexes.insert(track.file_index.value());
     }
   }
+  ScanResult audio_file_result;
+  check_audio_files(source, index, accepted, audio_file_result);
 
   // The files beside the film affect nothing that the passes check.
   SourceSlice film(source, {0, index.get_film_size()});
   MediaIndex film_index = build_media_index(film, corrections);
   for (int pass = 1;; ++pass) {
     IndexCorrections found = accepted;
-    ScanResult result = check_index(film, film_index, found);
+    ScanResult result = audio_file_result;
+    check_index(film, film_index, found, result);
+    // No check depends on these, and workers rely on them even if the other findings are dropped.
+    accepted.damaged_audio_tracks = found.damaged_audio_tracks;
     result.corrections = format_corrections(accepted);
     if (found == accepted || pass == maximum_pass_count ||
         format_corrections(found).size() > maximum_corrections_size) {

@@ -1,6 +1,46 @@
 #include "media/container/seekers/container_seeker.hpp"
 
+#include <ranges>
+
 namespace playhead {
+namespace {
+
+/// Returns for each of `times_s` how many precede it in the longest subsequence that is sorted by `compare`.
+std::vector<std::size_t> count_ordered_predecessors(auto times_s, auto compare) {
+  std::vector<std::size_t> counts;
+  // For each length, the best last time of a sorted subsequence.
+  std::vector<double> tails_s;
+  for (const double time_s : times_s) {
+    counts.push_back(std::ranges::upper_bound(tails_s, time_s, compare) - tails_s.begin());
+    tails_s.resize(std::max(tails_s.size(), counts.back() + 1));
+    tails_s[counts.back()] = time_s;
+  }
+  return counts;
+}
+
+/// Returns those of `stored` that are in every longest subsequence with ascending times, and one that begins it.
+std::vector<SeekPoint> select_ordered_keyframes(const std::vector<SeekPoint>& stored) {
+  const auto times_s = stored | std::views::transform(&SeekPoint::time_s);
+  const std::vector<std::size_t> ranks = count_ordered_predecessors(times_s, std::less());
+  const std::vector<std::size_t> reverse_ranks =
+      count_ordered_predecessors(times_s | std::views::reverse, std::greater());
+  // The keyframes of all longest subsequences, by their position in them.
+  std::vector<std::vector<SeekPoint>> candidates(stored.empty() ? 0 : std::ranges::max(ranks) + 1);
+  for (std::size_t index = 0; index < stored.size(); ++index) {
+    if (ranks[index] + reverse_ranks[stored.size() - 1 - index] + 1 == candidates.size()) {
+      candidates[ranks[index]].push_back(stored[index]);
+    }
+  }
+  std::vector<SeekPoint> ordered;
+  for (const std::vector<SeekPoint>& points : candidates) {
+    if (points.size() == 1 || ordered.empty()) {
+      ordered.push_back(points.front());
+    }
+  }
+  return ordered;
+}
+
+}  // namespace
 
 std::int64_t ContainerSeeker::estimate_entry_duration(const AVStream& stream, const AVIndexEntry& entry) const {
   const AVIndexEntry& previous = &entry == list_index_entries(stream).data() ? entry : *std::prev(&entry);
@@ -51,17 +91,18 @@ void ContainerSeeker::collect_keyframes(std::int64_t minimum_timestamp) {
 }
 
 void ContainerSeeker::remove_misplaced_keyframes() {
-  std::vector<SeekPoint> stored = std::exchange(keyframes_, {});
-  std::ranges::sort(stored, {}, [](const SeekPoint& point) { return std::pair(point.offset, point.time_s); });
-  for (std::size_t index = 0; index < stored.size(); ++index) {
-    const bool has_ordered_neighbors =
-        index > 0 && index + 1 < stored.size() && stored[index - 1].time_s < stored[index + 1].time_s;
-    if (!has_ordered_neighbors ||
-        std::ranges::is_sorted(std::span(stored).subspan(index - 1, 3), {}, &SeekPoint::time_s)) {
-      keyframes_.push_back(stored[index]);
-    }
+  constexpr double maximum_interval_s = 30;
+  std::vector<SeekPoint> stored = std::exchange(keyframes_, select_ordered_keyframes(keyframes_));
+  if (stored.empty()) {
+    return;
   }
-  std::ranges::sort(keyframes_, {}, &SeekPoint::time_s);
+  // Near the end, a run that is far too late can outnumber the intact keyframes after it.
+  const double last_s = stored.back().time_s;
+  if (const auto next = std::ranges::upper_bound(keyframes_, last_s, {}, &SeekPoint::time_s);
+      next != keyframes_.begin() && next != keyframes_.end() && next->time_s > last_s + maximum_interval_s) {
+    std::erase_if(stored, [=](const SeekPoint& point) { return point.time_s > last_s; });
+    keyframes_ = select_ordered_keyframes(stored);
+  }
 }
 
 Packet ContainerSeeker::read_start_keyframe(Packet first) {

@@ -68,7 +68,7 @@ class ContainerSeeker {
 
   /// Sets the keyframes to those of libavformat's index of the video that have at least `minimum_timestamp`.
   void collect_keyframes(std::int64_t minimum_timestamp = std::numeric_limits<std::int64_t>::min());
-  /// Removes each keyframe whose time is not between those of its two neighbors in the file.
+  /// Removes the keyframes whose times are out of order, and so damaged. They must be in decoding order.
   void remove_misplaced_keyframes();
   /// Reads up to the first video keyframe with a timestamp, and sets the start to its time. `first` is the first video
   /// packet. Throws ErrorCode::unsupported_media.

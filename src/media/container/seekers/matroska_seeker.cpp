@@ -13,6 +13,7 @@ class MatroskaSeeker final : public ContainerSeeker {
     set_reads_subtitles(false);
     seek_to_offset(start_.offset, {});
     collect_keyframes(cursor_timestamp + 2);
+    std::ranges::sort(keyframes_, {}, [](const SeekPoint& point) { return std::pair(point.offset, point.time_s); });
     remove_misplaced_keyframes();
     // A track with a FourCC may be in AVI compatibility mode, whose packets have only decoding times.
     if (!keyframes_.empty() && keyframes_.front().offset == start_.offset && container.video.codecpar->codec_tag == 0) {

@@ -57,10 +57,10 @@ class Mp4Seeker final : public ContainerSeeker {
       has_plain_video_track_ = get_box_field(track.read_content("mdia/minf/stbl/stsd"), 1) == 1;
     }
     collect_keyframes();
-    std::ranges::sort(keyframes_, {}, &SeekPoint::time_s);
     if (has_plain_video_track_) {
       remove_misplaced_keyframes();
     }
+    std::ranges::sort(keyframes_, {}, &SeekPoint::time_s);
   }
 
   bool has_plain_video_track() const override { return has_plain_video_track_; }

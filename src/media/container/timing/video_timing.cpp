@@ -266,10 +266,14 @@ std::ptrdiff_t measure_reordering(std::span<const double> times_s, double limit_
 
 /// Returns the latest of the times of the film's last frames, which are in the order of the file. It ignores a few
 /// that are far after the others if their positions show that they are damaged, and do not end a still picture.
-double find_latest_intact_time_s(const std::vector<double>& times_s, double frame_duration_s) {
+/// It ignores a longer run if the frames that are stored after it reach `earliest_end_s`.
+double find_latest_intact_time_s(const std::vector<double>& times_s, double frame_duration_s,
+                                 double earliest_end_s = std::numeric_limits<double>::infinity()) {
   std::vector<double> sorted = times_s;
   std::ranges::sort(sorted);
-  for (std::ptrdiff_t count = std::min(maximum_damaged_frame_count, std::ssize(sorted) - 1); count > 0; --count) {
+  const std::ptrdiff_t maximum_count =
+      std::max(maximum_damaged_frame_count, sorted.end() - std::ranges::lower_bound(sorted, earliest_end_s) - 1);
+  for (std::ptrdiff_t count = std::min(maximum_count, std::ssize(sorted) - 1); count > 0; --count) {
     const std::span intact = std::span(sorted).first(sorted.size() - count);
     std::ptrdiff_t intact_count = 0;
     const auto is_explained = [&](double time_s) {
@@ -334,7 +338,11 @@ std::vector<double> decode_frame_times_s(const AVStream& stream, std::vector<Pac
 /// Returns the time of the frame that is shown last. Frames after a final pause end a still picture, unless the order
 /// of the decoder's output, or a Matroska header's duration, shows that their timestamps are damaged.
 double find_last_time_s(Demuxer& demuxer, std::vector<double> times_s, double frame_duration_s) {
-  const double latest_s = find_latest_intact_time_s(times_s, frame_duration_s);
+  // The last keyframe may be damaged too.
+  const std::vector<SeekPoint>& keyframes = demuxer.get_keyframes();
+  const double latest_s = keyframes.size() < 2 ? find_latest_intact_time_s(times_s, frame_duration_s)
+                                               : find_latest_intact_time_s(times_s, frame_duration_s,
+                                                                           keyframes[keyframes.size() - 2].time_s);
   // The film's first frame is not adjacent to a sample of its end.
   std::erase_if(times_s, [&](double time_s) { return time_s > latest_s || time_s <= demuxer.get_start().time_s; });
   std::ranges::sort(times_s, std::greater());

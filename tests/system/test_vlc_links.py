@@ -1,0 +1,51 @@
+"""What VLC gets from a plain link of `source`."""
+
+import pytest
+
+from harness import run_command
+from test_plain_links import FRAME_RATE, decode_frames, make_source_film, open_source_link, play_with_vlc, run_vlc
+
+
+@pytest.fixture
+def host(environment):
+    return environment.start_host({"encoder.backend": "x264"})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="VLC gets the fragments that omit corrupt frames")
+def test_vlc_gets_the_frames_between_a_hole_and_the_next_keyframe(environment, host, tmp_path):
+    path = make_source_film(tmp_path / "film.mp4", 12, "-g 96")
+    options = "-v error -select_streams v -show_entries packet=size,pos -of csv=p=0"
+    rows = run_command("ffprobe", *options.split(), path).split()
+    begin, end = (sum(map(int, rows[number].split(b",")[:2])) for number in (110, 113))
+    content = path.read_bytes()
+    path.write_bytes(content[: begin - 24] + bytes(end - begin + 24) + content[end:])
+    expected = decode_frames(path)
+
+    frames = play_with_vlc(open_source_link(environment, host, path), 0, tmp_path)
+
+    assert frames == expected
+
+
+@pytest.mark.parametrize("start_s", [0, 4])
+def test_vlc_keeps_reordered_frames_with_their_sound(environment, host, tmp_path, start_s):
+    # The picture turns white when the tone begins.
+    picture = f"-f lavfi -i color=s=128x72:r={FRAME_RATE}:d=12,drawbox=c=white:t=fill:enable='gte(t,6)'"
+    sound = "-f lavfi -i aevalsrc='gte(t,6)*sin(3000*t)/2':s=48000:d=12"
+    path = tmp_path / "film.mp4"
+    video = "-c:v libx264 -g 96 -sc_threshold 0 -bf 3 -b_strategy 0"
+    run_command("ffmpeg", *f"-v error {picture} {sound} {video} -c:a aac".split(), path)
+    played = run_vlc(open_source_link(environment, host, path), start_s, "--sout", "#std{access=file,mux=ts,dst=-}")
+    (tmp_path / "played.ts").write_bytes(played)
+
+    filters = "-vf blackdetect=d=0.5,metadata=print:file=- -af silencedetect=d=0.5,ametadata=print:file=- -f null -"
+    report = run_command("ffmpeg", "-v", "error", "-copyts", "-i", tmp_path / "played.ts", *filters.split()).decode()
+    times_s = dict(line.split("=") for line in report.splitlines() if line.startswith("lavfi."))
+    assert float(times_s["lavfi.black_end"]) == pytest.approx(float(times_s["lavfi.silence_end"]), abs=0.04)
+
+
+def test_start_time_of_vlc_applies_only_to_a_link_without_a_position(environment, host, tmp_path):
+    path = make_source_film(tmp_path / "film.mp4", 12, "-g 48")
+    expected = decode_frames(path)
+    link = open_source_link(environment, host, path)
+    assert play_with_vlc(link, 8, tmp_path) == expected[8 * FRAME_RATE :]
+    assert play_with_vlc(link + "?start_ms=4000", 8, tmp_path) == expected[4 * FRAME_RATE :]
