@@ -27,8 +27,8 @@ which frees the swarm within about 20 s instead of 60.
 ## The film's own file
 
 `bytes=0-` does not say whether the player will seek or read on, and a refusal in mid-response ends the film. So that response is neither refused nor
-admitted: it reads with speculative priority, makes no statement, and asks for admission at each read. The owner reserves nothing between its
-answer and the link's first statement, so links that are admitted within the same 30 ms do not see each other.
+admitted: it reads with speculative priority, makes no statement, and asks for admission at each read. The owner reserves the link's stream for 1 s,
+because its first statement comes about 30 ms after the answer, and links that asked within that time did not see each other.
 
 The response was aborted after 60 s without bytes, on the guess that players give up by then. FFmpeg has no timeout, so the abort was what ended its film.
 

@@ -94,7 +94,7 @@ Task<std::optional<SegmentIndex>> FilmOwner::find_seek_point(SeekQuery query) {
                                   : select_seek_point(query, source, progress);
 }
 
-bool FilmOwner::admit_reader(const FileReader& reader) const {
+bool FilmOwner::admit_reader(const FileReader& reader) {
   // Indexing has fetched the first seconds of every film.
   constexpr Duration min_fetched_duration = 10s;
   // An earlier reader of the same offset has fetched only the rest of the segment at `position_s`.
@@ -105,8 +105,8 @@ bool FilmOwner::admit_reader(const FileReader& reader) const {
   }
   const std::optional<double> throughput_ratio = download_.get_throughput_ratio();
   return !throughput_ratio || is_fetched ||
-         can_swarm_admit(*throughput_ratio, placement_.list_swarm_loads(),
-                         {reader.position_s, {.member = reader.member}});
+         reader_admission_.admit_reader(*throughput_ratio, placement_.list_swarm_loads(),
+                         {reader.position_s, {.member = reader.member}}, film_.loop.now());
 }
 
 PlanVersion FilmOwner::report_segment(const SegmentReport& report) {

@@ -5,6 +5,7 @@
 #include "film_owner/film_preparation.hpp"
 #include "film_owner/run_placement.hpp"
 #include "film_owner/wait_monitor.hpp"
+#include "planner/reader_admission.hpp"
 
 namespace playhead {
 
@@ -27,7 +28,7 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
   /// See OwnerClient. It changes no run.
   Task<std::optional<SegmentIndex>> find_seek_point(SeekQuery query);
   /// See OwnerClient.
-  bool admit_reader(const FileReader& reader) const;
+  bool admit_reader(const FileReader& reader);
   PlanVersion report_segment(const SegmentReport& report);
   NoMessage adopt_runs(const RunHandover& handover);
   Task<Json> prepare_film(std::vector<RenditionId> renditions) {
@@ -80,6 +81,7 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
        [this](SegmentIndex index) { return download_.lacks_supplier(index); }}};
   FilmDownload download_{film_};
   FileReaders readers_{film_, demand_.get_playheads(), download_.get_source_map()};
+  ReaderAdmission reader_admission_;
   JobDispatcher dispatcher_{film_, saved_, placement_.get_table(), download_};
   SegmentWaiters waiters_{film_, saved_, placement_.get_table(), dispatcher_, download_};
   WaitMonitor wait_monitor_{film_, placement_.get_table(), waiters_, download_};

@@ -3,6 +3,7 @@
 #include "core/scope_exit.hpp"
 #include "edge/links/inferred_statement.hpp"
 #include "edge/viewing/playback_metrics.hpp"
+#include "jobs/remux_service.hpp"
 #include "media/link_variants.hpp"
 
 namespace playhead {
@@ -156,8 +157,9 @@ Task<LinkSteering::Outcome> LinkSteering::wait_for_subtitles(SegmentRequest requ
   picture.key.track.rendition = policy.get_video();
   picture.needs_bytes = false;
   const double start_s = request.film->info.timeline.get_segment_start_s(request.key.index);
-  // After a switch, the new rendition's earlier segments are never made.
-  if (!policy.has_received_video(start_s, loop_.now())) {
+  // After a switch, the new rendition's earlier segments are never made. A segment that is made on request needs no
+  // wait, which would remux it a second time.
+  if (!policy.has_received_video(start_s, loop_.now()) && !is_made_on_request(*request.film, policy.get_video())) {
     co_await delivery_.deliver_segment(picture);
   }
   const double lead_s = start_s - policy.get_position_s(loop_.now());
