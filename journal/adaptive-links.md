@@ -83,3 +83,19 @@ The aim of at most 1 s more than nginx held for Shaka and GStreamer, and not for
 
 GStreamer fills its buffer before it starts, at the speed of the encoder, and takes each hold for the connection's rate. Starting every
 kept film on `source` might avoid both, but its first keyframe interval takes 7 s at 12 Mbit/s.
+
+## On idle cores
+
+The benchmark now traces each request and its hold. With four idle cores for each run, hls.js froze in none of 24 runs and Shaka in none of 20,
+without any change to the policy. So hls.js's freezes on the overloaded machine were most likely x264 below real time. GStreamer froze in 2 of 20.
+
+The trace of the longer freeze had a request that was held for the whole 7 s, after switches 0.3 s apart, and a repeated subtitle request right after it.
+A subtitle request waited for its picture in the rendition that the link had at its arrival, which nobody makes after a switch. As a held request it also
+pinned the playhead, and another track waited 4.4 s behind it. The wait now restarts at each switch. The trace of the other freeze was not kept.
+
+| Symptom | In one trace each, on a busy machine |
+|---|---|
+| GStreamer starts after 9 to 11 s | It stays paused until its buffer is full, and had requested segment 15 by 10 s. The first hold, 0.8 s for 285 kB, sends it to 480p and 360p, each with a new run. The encoder then made a segment every 0.5 s |
+| Shaka stays low | It starts at 360p. Its first 13 segments of 70 to 100 kB were each held for 0.2 to 0.6 s, which looks like 2 Mbit/s. Later ones took 0.09 s, but it moved to 480p only after 19 s |
+
+Both need the encoder to be ahead of the player's first requests. Neither is fixed.

@@ -29,3 +29,7 @@ A real seek while stray requests go on still does.
 Two failures were the simulator's. `evening-library` starved stock viewers for minutes, because the benchmark stores only the source that the
 named rendition lacks. And it compared a link's playlist of keyframe intervals with the segments' timeline. One `seek-storm` run of each player
 was discarded because the shared machine's disk stopped responding: 128 violations with stock viewers, and 226 without.
+
+The policy was tuned on that one seed, so three new ones were run afterwards without a change: [24 runs](../docs/simulator.md#the-player-and-the-encoder), no violation.
+One seed of `seek-storm` stalled for 5.4 s in all with our own player, and for 1.1 s with stock viewers. In `evening-library` the stock runs made half the
+encoder work; in the first seed they made 7,364 segments of `source` against 1,686.

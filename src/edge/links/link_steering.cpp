@@ -1,5 +1,6 @@
 #include "edge/links/link_steering.hpp"
 
+#include "core/linked_stop_source.hpp"
 #include "core/scope_exit.hpp"
 #include "edge/links/inferred_statement.hpp"
 #include "edge/viewing/playback_metrics.hpp"
@@ -98,7 +99,7 @@ Task<LinkSteering::Outcome> LinkSteering::steer_locally(SegmentRequest request, 
   }
   link->changed.notify_all();
   if (info.get_rendition(rendition).kind == RenditionKind::subtitles) {
-    co_return co_await wait_for_subtitles(request, link->policy);
+    co_return co_await wait_for_subtitles(request, *link);
   }
   co_return Outcome{true, co_await delivery_.deliver_segment(request)};
 }
@@ -120,7 +121,11 @@ std::shared_ptr<LinkSteering::Link> LinkSteering::get_link(const SegmentRequest&
 Task<LinkDecision> LinkSteering::wait_for_decision(const SegmentRequest& request, Link& link,
                                                    LinkPolicy::Ticket ticket) {
   for (;;) {
+    const RenditionId previous_video = link.policy.get_video();
     const LinkDecision decision = link.policy.decide_request(ticket, loop_.now());
+    if (link.policy.get_video() != previous_video) {
+      std::exchange(link.video_changed, {}).request_stop();
+    }
     if (decision.action != LinkDecision::Action::wait) {
       co_return decision;
     }
@@ -152,23 +157,40 @@ void LinkSteering::restart_idle_timer(const ViewingId& id, Link& link) {
   }
 }
 
-Task<LinkSteering::Outcome> LinkSteering::wait_for_subtitles(SegmentRequest request, const LinkPolicy& policy) {
-  SegmentRequest picture = request;
-  picture.key.track.rendition = policy.get_video();
-  picture.needs_bytes = false;
+Task<> LinkSteering::wait_for_picture(SegmentRequest request, const Link& link) {
+  const std::stop_token disconnected = request.disconnected;
   const double start_s = request.film->info.timeline.get_segment_start_s(request.key.index);
+  request.needs_bytes = false;
   // After a switch, the new rendition's earlier segments are never made. A segment that is made on request needs no
   // wait, which would remux it a second time.
-  if (!policy.has_received_video(start_s, loop_.now()) && !is_made_on_request(*request.film, policy.get_video())) {
-    co_await delivery_.deliver_segment(picture);
+  while (!link.policy.has_received_video(start_s, loop_.now()) &&
+         !is_made_on_request(*request.film, link.policy.get_video())) {
+    const std::stop_token video_changed = link.video_changed.get_token();
+    const LinkedStopSource stop(disconnected, video_changed);
+    request.key.track.rendition = link.policy.get_video();
+    request.disconnected = stop.get_token();
+    try {
+      co_await delivery_.deliver_segment(request);
+      co_return;
+    } catch (const Error&) {
+      if (!video_changed.stop_requested()) {
+        throw;
+      }
+    }
   }
-  const double lead_s = start_s - policy.get_position_s(loop_.now());
+}
+
+Task<LinkSteering::Outcome> LinkSteering::wait_for_subtitles(SegmentRequest request, const Link& link) {
+  co_await wait_for_picture(request, link);
+  const TimePoint hold_deadline = request.deadline;
+  const double lead_s =
+      request.film->info.timeline.get_segment_start_s(request.key.index) - link.policy.get_position_s(loop_.now());
   request.deadline =
       std::min(request.deadline, loop_.now() + std::max(from_seconds(lead_s / 2), subtitle_grace_period));
   try {
     co_return Outcome{true, co_await delivery_.deliver_segment(request)};
   } catch (const Error& error) {
-    if (error.get_code() != ErrorCode::hold_timeout || request.deadline == picture.deadline) {
+    if (error.get_code() != ErrorCode::hold_timeout || request.deadline == hold_deadline) {
       throw;
     }
   }

@@ -40,6 +40,8 @@ class LinkSteering {
     /// Notified when a request has been served or has ended.
     Condition changed;
     Subscription idle_timer;
+    /// Requested, and then replaced, when the playhead changes its rendition.
+    std::stop_source video_changed;
   };
 
   struct ReportedRequest {
@@ -55,7 +57,9 @@ class LinkSteering {
   std::shared_ptr<Link> get_link(const SegmentRequest& request);
   Task<LinkDecision> wait_for_decision(const SegmentRequest& request, Link& link, LinkPolicy::Ticket ticket);
   void restart_idle_timer(const ViewingId& id, Link& link);
-  Task<Outcome> wait_for_subtitles(SegmentRequest request, const LinkPolicy& policy);
+  /// Returns when the video segment with the index of `request` exists, in whichever rendition the link has by then.
+  Task<> wait_for_picture(SegmentRequest request, const Link& link);
+  Task<Outcome> wait_for_subtitles(SegmentRequest request, const Link& link);
 
   EventLoop& loop_;
   Catalogue& catalogue_;

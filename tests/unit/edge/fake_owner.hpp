@@ -17,6 +17,8 @@ struct OwnerState {
   std::set<ViewerKey> released_viewers;
   std::set<ViewerKey> closed_viewers;
   std::set<std::int64_t> produced_indexes;
+  /// `produced_indexes` does not apply to this rendition.
+  RenditionId unproduced_rendition;
   /// How many produced segments the edges have fetched.
   std::int64_t fetch_count = 0;
   std::optional<Error> refusal;
@@ -51,7 +53,7 @@ class FakeOwner final : public OwnerClient, public FilmIndexes {
     co_return make_test_bytes(key);
   }
   Task<> wait_until_saved(SegmentKey key, TimePoint deadline, std::stop_token stop) override {
-    while (!state_.produced_indexes.contains(key.index.value)) {
+    while (!state_.produced_indexes.contains(key.index.value) || key.track.rendition == state_.unproduced_rendition) {
       if (state_.refusal || loop_.now() >= deadline) {
         co_await loop_.sleep_for(state_.refusal_delay);
         throw state_.refusal.value_or(Error(ErrorCode::timeout, "the segment was not produced"));

@@ -140,6 +140,20 @@ TEST_F(AdaptiveLinkTest, LibavformatUnderAnyNameGetsOneVariant) {
               AllOf(testing::HasSubstr("#EXT-X-STREAM-INF"), Not(testing::HasSubstr("360p"))));
 }
 
+TEST_F(AdaptiveLinkTest, HeldSubtitleRequestFollowsASwitch) {
+  update_film([](FilmRecord& film) {
+    film.info.renditions.push_back({.id = RenditionId("subtitles-0"), .kind = RenditionKind::subtitles});
+  });
+  cluster.time.advance(1s);
+  read_segments(100, 105);
+  owner.unproduced_rendition = RenditionId("360p");
+  const auto subtitles = request_path("subtitles-0/105.vtt");
+  cluster.time.advance(100ms);
+  owner.produced_indexes.insert(105);
+  EXPECT_EQ(get_outcome(wait_for_response(request_path("1080p/105.m4s"), 1s)), "ok");
+  EXPECT_EQ(wait_for_response(subtitles).status, 200);
+}
+
 TEST_F(AdaptiveLinkTest, ProbeIsRefusedAndASwitchIsStated) {
   read_segments(100, 115);
   const auto probe = request_path("1080p/105.m4s");
