@@ -106,7 +106,7 @@ bool FilmOwner::admit_reader(const FileReader& reader) {
   const std::optional<double> throughput_ratio = download_.get_throughput_ratio();
   return !throughput_ratio || is_fetched ||
          reader_admission_.admit_reader(*throughput_ratio, placement_.list_swarm_loads(),
-                         {reader.position_s, {.member = reader.member}}, film_.loop.now());
+                                        {reader.position_s, {.member = reader.member}}, film_.loop.now());
 }
 
 PlanVersion FilmOwner::report_segment(const SegmentReport& report) {

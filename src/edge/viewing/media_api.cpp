@@ -244,9 +244,7 @@ Task<HttpResponse> MediaApi::get_plain_segment(const ApiRequest& request, Segmen
       co_return co_await get_subtitle_span(request, segment, range);
     }
     SourceFormat format = choose_format(request, segment, {range, hidden}, loop_.now());
-    if (name.starts_with(span_name_prefix)) {
-      format.parameter_sets = co_await load_parameter_sets(segment);
-    }
+    format.parameter_sets = co_await load_parameter_sets(segment, name);
     if (!hidden.empty() && (!format.needs_positive_offsets || segment.key.track.rendition != source_rendition)) {
       throw Error(ErrorCode::not_found, fmt::format("'{:.100}' exists only in source for FFmpeg and mpv", name));
     }
@@ -292,8 +290,8 @@ Task<HttpResponse> MediaApi::get_plain_segment(const ApiRequest& request, Segmen
   }
 }
 
-Task<std::string> MediaApi::load_parameter_sets(SegmentRequest segment) {
-  if (!segment.film->info.get_rendition(segment.key.track.rendition).is_transcode()) {
+Task<std::string> MediaApi::load_parameter_sets(const SegmentRequest& segment, const std::string& name) {
+  if (!name.starts_with(span_name_prefix) || !segment.film->info.get_rendition(segment.key.track.rendition).is_transcode()) {
     co_return "";
   }
   co_return extract_parameter_sets(

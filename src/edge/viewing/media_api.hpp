@@ -45,8 +45,8 @@ class MediaApi {
 
  private:
   Task<HttpResponse> get_plain_segment(const ApiRequest& request, SegmentRequest segment, RenditionKind kind);
-  /// Returns those of the requested transcode as NAL units, and nothing for any other rendition.
-  Task<std::string> load_parameter_sets(SegmentRequest segment);
+  /// Returns them as NAL units if `name` is a span of a transcode, and otherwise nothing.
+  Task<std::string> load_parameter_sets(const SegmentRequest& segment, const std::string& name);
   Task<HttpResponse> get_subtitle_span(const ApiRequest& request, SegmentRequest segment, SegmentRange range);
   Task<HttpResponse> get_dash_subtitles(const ApiRequest& request, SegmentRequest segment);
   /// An entry of an I-frame playlist.
