@@ -54,7 +54,11 @@ flight still takes its 10 s, and the next goes to the other host. So the steerin
 one that serves the player, and `RELOAD-URI` keeps it so after a move.
 
 GStreamer never requested anything from the second origin. It repeats a failed fragment three times at the same URL, and then stops.
-No reply can help, because the failed host gives none; it needs a load balancer.
+No reply can help, because the failed host gives none; it needs a load balancer. Its source agrees: for a playlist that is not live, a download error in
+`adaptivedemux2` schedules the same fragment again after 10 ms, and ends in `gst_adaptive_demux2_stream_error` beyond `MAX_DOWNLOAD_ERROR_COUNT`.
+
+Shaka 5.3.8's defaults (`lib/net/backoff.js`) are a `connectionTimeout` of 10 s and a `baseDelay` of 0.5 to 1.5 s before the retry. Together they exceed its
+`bufferingGoal` of 10 s, and a hung host sends nothing that could end the request sooner.
 
 My first run made Shaka look unable to steer. Both origins had one IP address, and Shaka bans a failed location by its domain, without the port.
 

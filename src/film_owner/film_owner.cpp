@@ -168,7 +168,8 @@ Task<bool> FilmOwner::is_prepared(PreparationTask task) {
     co_await saved_.wait_for_listing(rendition, {task.ranges.front().begin, task.ranges.back().end},
                                      film_.loop.now() + poll_duration);
   }
-  co_return plan_preparation(task, std::bind_front(&SavedSegments::get_finished, &saved_)).empty();
+  const bool is_finished = plan_preparation(task, std::bind_front(&SavedSegments::get_finished, &saved_)).empty();
+  co_return is_finished;
 }
 
 bool FilmOwner::set_idle_preparation(PreparationTask task) {

@@ -291,7 +291,8 @@ Task<HttpResponse> MediaApi::get_plain_segment(const ApiRequest& request, Segmen
 }
 
 Task<std::string> MediaApi::load_parameter_sets(const SegmentRequest& segment, const std::string& name) {
-  if (!name.starts_with(span_name_prefix) || !segment.film->info.get_rendition(segment.key.track.rendition).is_transcode()) {
+  if (!name.starts_with(span_name_prefix) ||
+      !segment.film->info.get_rendition(segment.key.track.rendition).is_transcode()) {
     co_return "";
   }
   co_return extract_parameter_sets(
