@@ -15,7 +15,8 @@ constexpr Duration load_reply_timeout = 100ms;
 
 }  // namespace
 
-Task<std::optional<HostChoice>> HostSelector::select_host(QueuedRun run, std::set<HostId> excluded, bool may_throttle) {
+Task<std::optional<HostChoice>> HostSelector::select_host(QueuedRun run, std::set<HostId> excluded, bool may_throttle,
+                                                          std::int64_t split_count) {
   std::optional<HostChoice> choice;
   while (true) {
     const std::map<HostId, HostLoad> pool = reserve_for_earlier_runs(loads_, run);
@@ -24,7 +25,10 @@ Task<std::optional<HostChoice>> HostSelector::select_host(QueuedRun run, std::se
         (selected && is_host_sufficient(pool.at(*selected), run.load, scope_ == Scope::local))) {
       if (selected) {
         choice = {*selected};
-      } else if (may_throttle) {
+      } else if (split_count > 1) {
+        choice = find_split_hosts(pool, run.load, split_count, excluded);
+      }
+      if (!choice && may_throttle) {
         choice = find_yielding_host(pool, run.load, excluded);
       }
       break;
@@ -32,7 +36,11 @@ Task<std::optional<HostChoice>> HostSelector::select_host(QueuedRun run, std::se
     co_await widen_scope();
   }
   if (choice) {
+    run.load.core_count /= static_cast<double>(choice->part_hosts.size() + 1);
     loads_.at(choice->host).add_run(run.load, true);
+    for (const HostId& host : choice->part_hosts) {
+      loads_.at(host).add_run(run.load, true);
+    }
   }
   co_return choice;
 }

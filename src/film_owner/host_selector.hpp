@@ -16,8 +16,9 @@ class HostSelector {
 
   /// Returns this host if it has spare cores, or else the least loaded host that admits `run`, and counts `run` in
   /// that host's load. If no host admits it and `may_throttle` is set, returns one whose runs yield to it. Other films'
-  /// runs that have waited longer come first.
-  Task<std::optional<HostChoice>> select_host(QueuedRun run, std::set<HostId> excluded, bool may_throttle);
+  /// runs that have waited longer come first. With a `split_count` above 1, that many hosts or more may share `run`.
+  Task<std::optional<HostChoice>> select_host(QueuedRun run, std::set<HostId> excluded, bool may_throttle,
+                                              std::int64_t split_count = 1);
   /// Returns the least loaded host that has stated its load and is not `excluded`, whether or not it admits `run`.
   std::optional<HostChoice> select_trial_host(const RunLoad& run, const std::set<HostId>& excluded) const;
   /// Asks every host that select_host() might ask.

@@ -3,6 +3,7 @@
 #include "coordination/ownership.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
+#include "planner/run_split.hpp"
 #include "planner/slot_scheduler.hpp"
 
 namespace playhead {
@@ -245,7 +246,13 @@ Task<std::optional<HostChoice>> RunAdmitter::select_host(HostSelector& selector,
   const bool may_throttle = has_deadline(placed.run, film_.get_encoding_horizon()) && !current_host;
   const std::optional<RunLoad> reduced_load =
       placed.status.is_partly_throttled() ? std::nullopt : admission_.estimate_reduced_load(placed.run);
-  std::optional<HostChoice> choice = co_await selector.select_host(claimant, excluded, may_throttle && !reduced_load);
+  // A higher rate gets further hosts only once the run is admitted.
+  const std::int64_t split_count =
+      may_throttle && claimant.load.rate <= 1
+          ? count_split_hosts(claimant.load.core_count, admission_.get_encoder_core_limit(), false)
+          : 1;
+  std::optional<HostChoice> choice =
+      co_await selector.select_host(claimant, excluded, may_throttle && !reduced_load, split_count);
   if (!choice && reduced_load) {
     claimant.load = *reduced_load;
     choice = co_await selector.select_host(claimant, excluded, may_throttle);

@@ -20,6 +20,10 @@ std::vector<HostId> list_working_hosts(const PlacedRun& placed) {
 void RunSplitter::update_parts() {
   std::vector<PlacedRun> candidates;
   for (PlacedRun& placed : runs_.get_runs()) {
+    if (auto* encoding = std::get_if<EncodingRun>(&placed.status.state);
+        encoding != nullptr && !encoding->choice.part_hosts.empty()) {
+      create_parts(placed, std::exchange(encoding->choice.part_hosts, {}), placed.cause);
+    }
     cancel_lost_parts(placed);
     if (is_finding_hosts_ || !can_change_parts(placed)) {
       continue;

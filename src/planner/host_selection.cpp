@@ -1,5 +1,7 @@
 #include "planner/host_selection.hpp"
 
+#include "planner/run_split.hpp"
+
 namespace playhead {
 
 std::optional<HostId> find_least_loaded_host(const std::map<HostId, HostLoad>& pool, const RunLoad& run,
@@ -37,6 +39,23 @@ std::map<HostId, HostLoad> reserve_for_earlier_runs(std::map<HostId, HostLoad> p
     }
   }
   return pool;
+}
+
+std::optional<HostChoice> find_split_hosts(const std::map<HostId, HostLoad>& pool, const RunLoad& run,
+                                           std::int64_t minimum_count, const std::set<HostId>& excluded) {
+  for (std::int64_t count = minimum_count; count <= maximum_split_host_count && can_pool_admit(pool, run); ++count) {
+    RunLoad part = run;
+    part.core_count /= static_cast<double>(count);
+    std::vector<HostId> hosts;
+    std::set<HostId> unavailable = excluded;
+    while (const std::optional<HostId> host = find_least_loaded_host(pool, part, unavailable)) {
+      unavailable.insert(hosts.emplace_back(*host));
+      if (std::ssize(hosts) == count) {
+        return HostChoice{.host = hosts.front(), .part_hosts = {hosts.begin() + 1, hosts.end()}};
+      }
+    }
+  }
+  return std::nullopt;
 }
 
 std::optional<HostChoice> find_yielding_host(const std::map<HostId, HostLoad>& pool, const RunLoad& run,

@@ -20,7 +20,13 @@ struct HostChoice {
   HostId host;
   /// Set if runs of `host` may have to yield: the shares on the other hosts of the members concerned.
   std::optional<MemberShares> remote_shares;
+  /// Set if `host` admits only its share of the run: the hosts for the other shares, until they have their parts.
+  std::vector<HostId> part_hosts;
 };
+
+/// Returns the fewest hosts of `pool`, from `minimum_count` on, that each admit an equal share of `run`.
+std::optional<HostChoice> find_split_hosts(const std::map<HostId, HostLoad>& pool, const RunLoad& run,
+                                           std::int64_t minimum_count, const std::set<HostId>& excluded);
 
 /// Returns the host of `pool` where the fewest runs yield to `run`, leaving out `excluded`.
 std::optional<HostChoice> find_yielding_host(const std::map<HostId, HostLoad>& pool, const RunLoad& run,

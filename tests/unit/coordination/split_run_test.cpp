@@ -117,6 +117,19 @@ TEST_F(SplitRunTest, PartsTakeNoCapacityFromOtherViewers) {
   EXPECT_EQ(std::ranges::count_if(viewers, testing::Matches(is_playing_without_stalls())), 3);
 }
 
+TEST_F(SplitRunTest, RunThatNoHostAdmitsWholeIsAdmittedInParts) {
+  start_hosts(3, {"film", "other"});
+  for (int index = 0; index < 4; ++index) {
+    open_viewing(0, 1000 * index, "1080p", "other", fmt::format("member-{}", index));
+    advance_time(10s);
+  }
+  const ModelViewer& viewer = open_viewing(0, 0, "1080p");
+  advance_time(200s);
+  EXPECT_THAT(viewer.refusals, IsEmpty());
+  EXPECT_THAT(viewers, testing::Each(is_playing_without_stalls()));
+  EXPECT_THAT(list_encoder_hosts(60s), SizeIs(testing::Ge(2)));
+}
+
 /// The parameter selects the run's own host or that of its part.
 class SplitRunFaultTest : public SplitRunTest, public testing::WithParamInterface<int> {};
 
