@@ -456,7 +456,7 @@ paths:
         request has the sheet made with spare capacity, usually within seconds.
       security: *viewer
       parameters:
-        - {name: sheet, in: path, required: true, schema: {type: integer, minimum: 0}}
+        - {name: sheet, in: path, required: true, schema: {type: integer, minimum: 0}, example: 0}
       responses:
         "200": {description: "`column_count` by `row_count` pictures in SDR. Unused ones are black.", content: {image/jpeg: {}}}
         default: *error

@@ -110,8 +110,8 @@ def test_operation_conforms_to_the_specification(host, synthetic_film, swarm, fi
         other_id = host.call_api("POST", "/v1/films", json={"magnet": "magnet:?xt=urn:btih:" + "cd" * 20})["film_id"]
         target, options = path.format(film_id=other_id), {"data": b"\xff\xd8\xff"}
     response = host.send_request(method, target, get_required_role(method, path), **options)
-    # The simulated encoder makes no poster, the fleet lacks the example's host, and the film has no styled subtitles.
-    is_missing = path.endswith(("/fonts", "/retire")) or (path.endswith("/poster") and method == "get")
+    # The simulated encoder makes no images, the fleet lacks the example's host, and the film has no styled subtitles.
+    is_missing = path.endswith(("/fonts", "/retire", "/{sheet}")) or (path.endswith("/poster") and method == "get")
     assert response.status_code == (404 if is_missing else 200), response.text
     validate_response(method, path, response)
 
