@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 
 from harness import wait_until
-from harness.browser import make_numbered_film, run_scenario
+from harness.browser import X264_CONFIG, make_numbered_film, run_scenario
 from harness.releases import seed_release
 from harness.tv_browser import TvBrowser
 
@@ -95,3 +95,10 @@ def test_position_that_a_browser_holds_moves_to_the_fleet_and_to_another_browser
         f"playhead.v2.position.{film_id}.bob": "90",
     }
     run_scenario("sofa.continueInAnotherBrowser", host, film_id, viewer_token=token, stored_items=stored_items)
+
+
+def test_seek_bar_shows_the_time_and_the_picture_under_the_pointer(environment, numbered_film):
+    host = environment.start_host(X264_CONFIG | {"source.keep": None})
+    film_id = host.add_film(environment.start_swarm(numbered_film, throughput_ratio=100).torrent_path)
+    wait_until(lambda: host.call_api("GET", f"/v1/films/{film_id}").get("thumbnails"), "the film to be kept")
+    run_scenario("sofa.previewPositions", host, film_id)

@@ -9,7 +9,7 @@ import { isAudible } from "./tone.js";
 export const FRAME_RATE = 24;
 /** The page's tolerance in a film of up to 1,000 s. */
 const SEEK_TOLERANCE_S = 2;
-const SEEK_THUMB_WIDTH = 14;
+export const SEEK_THUMB_WIDTH = 14;
 /** The pages ignore an earlier tap on another control at the same point. */
 const DOUBLE_TAP_INTERVAL_MS = 400;
 const TIMEOUT_MS = 90_000;

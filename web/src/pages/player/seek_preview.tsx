@@ -4,11 +4,14 @@ import type { ReadyFilm, Thumbnails } from "../../library/api.js";
 import { formatShare, formatTime } from "../shared/format.js";
 import { useImageUrl } from "./use_image_url.js";
 
-/** Nothing is drawn until the sheet has been made. */
+const SHEET_RETRY_INTERVAL_MS = 1000;
+
+/** Nothing is drawn until the sheet has been made, which its first request causes. */
 function Thumbnail({ thumbnails, positionS }: { thumbnails: Thumbnails; positionS: number }): JSX.Element | null {
   const { url_template, interval_s, count, column_count, row_count, width, height } = thumbnails;
   const index = Math.min(Math.floor(positionS / interval_s), count - 1);
-  const url = useImageUrl(url_template.replace("{sheet}", String(Math.floor(index / (column_count * row_count)))));
+  const sheet = Math.floor(index / (column_count * row_count));
+  const url = useImageUrl(url_template.replace("{sheet}", String(sheet)), SHEET_RETRY_INTERVAL_MS);
   const [column, row] = [index % column_count, Math.floor(index / column_count) % row_count];
   const background = `url(${url ?? ""}) ${-column * width}px ${-row * height}px`;
   return url ? <div class="thumbnail" style={{ width: `${width}px`, height: `${height}px`, background }} /> : null;

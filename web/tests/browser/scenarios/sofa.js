@@ -1,6 +1,8 @@
 /** Devices, series and progress of a member. */
 import assert from "node:assert/strict";
 
+import { FRAME_RATE, SEEK_THUMB_WIDTH } from "../driver.js";
+
 const FRENCH_TONE_HZ = 1000;
 
 export async function manageDevices(driver, { server_url, viewer_token, title }) {
@@ -94,4 +96,35 @@ export async function continueInAnotherBrowser(driver, { viewer_token, film_id, 
   await other.pressControl("Pause");
   await driver.page.bringToFront();
   await driver.waitForText("Resume at 1:", "[aria-label='Continue watching']");
+}
+
+/** Runs in the page. Returns the frame number that the visible tile of the sheet shows. */
+async function readThumbnailNumber({ style, offsetWidth }) {
+  const sheet = Object.assign(new Image(), { src: /blob:[^"]+/.exec(style.backgroundImage)[0] });
+  await sheet.decode();
+  const [x, y] = [style.backgroundPositionX, style.backgroundPositionY].map((offset) => -parseFloat(offset));
+  const context = new OffscreenCanvas(16, 1).getContext("2d");
+  context.drawImage(sheet, x, y + 1, offsetWidth, 2, 0, 0, 16, 1);
+  const { data } = context.getImageData(0, 0, 16, 1);
+  return Array.from({ length: 16 }).reduce((number, _, bit) => number + (data[4 * bit] > 127 ? 2 ** bit : 0), 0);
+}
+
+export async function previewPositions(driver, { duration_s }) {
+  const { page } = driver;
+  await driver.openFilm("360p");
+  await driver.pressControl("Pause");
+  const { x, y, width, height } = await (await page.$(".seek-bar")).boundingBox();
+  for (const [positionS, text] of [
+    [35.5, "0:35"],
+    [85.5, "1:25"],
+  ]) {
+    await page.mouse.move(
+      x + SEEK_THUMB_WIDTH / 2 + (positionS / duration_s) * (width - SEEK_THUMB_WIDTH),
+      y + height / 2,
+    );
+    await driver.waitForText(text, ".seek-preview");
+    const shownS = (await (await page.waitForSelector(".thumbnail")).evaluate(readThumbnailNumber)) / FRAME_RATE;
+    assert.ok(Math.abs(shownS - positionS) < 10, `the thumbnail at ${positionS} s shows ${shownS} s`);
+  }
+  await driver.saveScreenshot("seek-preview");
 }
