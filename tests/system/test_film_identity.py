@@ -658,7 +658,7 @@ def test_list_skips_no_film_while_titles_change(host):
     renaming.result()
     for films in lists:
         assert sorted(film["film_id"] for film in films) == film_ids
-        assert films == sorted(films, key=lambda film: film["title"])
+        assert films == sorted(films, key=lambda film: (film["title"][0], int(film["title"][1:] or 0)))
 
 
 class RandomOperator:
