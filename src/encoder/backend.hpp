@@ -38,6 +38,9 @@ class EncodeMonitor {
   /// Called at least once per decoded frame, with the fraction of the job that is done. Throws ErrorCode::cancelled
   /// if the job has been cancelled.
   virtual void report_progress(double /*fraction*/) {}
+  /// Called with each fragment of a transcode as soon as it is encoded. A rendition's fragments come in order, and are
+  /// final: if the job succeeds, its segment is their concatenation.
+  virtual void report_fragment(const RenditionId& /*rendition*/, const Bytes& /*fragment*/) {}
   /// Charges the job for `cpu_time` on `thread_count` threads that is modelled and not spent. Returns the wall-clock
   /// time that it would take on the job's share of the host's cores.
   virtual Duration charge_modelled_cpu(Duration cpu_time, int thread_count) { return cpu_time / thread_count; }

@@ -50,20 +50,23 @@ std::size_t count_fragment_samples(std::span<const Mp4Sample> samples, std::int6
   return samples.size();
 }
 
+/// Advances `time`, the decoding time of the first of `samples`, to their end.
+Fragment make_fragment(std::int64_t sequence_number, std::span<const Mp4Sample> samples, std::int64_t& time) {
+  const std::int64_t begin_time = time;
+  Run run;
+  for (const Mp4Sample& sample : samples) {
+    run.entries.push_back(make_entry(sample, std::exchange(time, time + sample.duration), sample.duration));
+  }
+  return {encode_fragment_header(sequence_number, begin_time, {&run, 1}, sum_sizes(samples)), samples};
+}
+
 void append_fragments(std::vector<Fragment>& fragments, SegmentIndex index, std::span<const Mp4Sample> samples,
                       std::int64_t minimum_duration, std::int64_t empty_time = 0) {
   std::int64_t time = samples.empty() ? empty_time : std::ranges::min_element(samples, {}, &Mp4Sample::time)->time;
   do {
     const std::span own_samples = samples.first(count_fragment_samples(samples, minimum_duration));
     samples = samples.subspan(own_samples.size());
-    const std::int64_t begin_time = time;
-    Run run;
-    for (const Mp4Sample& sample : own_samples) {
-      run.entries.push_back(make_entry(sample, std::exchange(time, time + sample.duration), sample.duration));
-    }
-    fragments.push_back({encode_fragment_header(get_first_sequence_number(index) + std::ssize(fragments), begin_time,
-                                                {&run, 1}, sum_sizes(own_samples)),
-                         own_samples});
+    fragments.push_back(make_fragment(get_first_sequence_number(index) + std::ssize(fragments), own_samples, time));
   } while (!samples.empty());
 }
 
@@ -189,8 +192,13 @@ Bytes write_audio_segment(SegmentIndex index, std::span<const Mp4Sample> samples
   return join_fragments("", make_fragments(index, samples, std::numeric_limits<std::int64_t>::max()));
 }
 
-Bytes write_video_segment(SegmentIndex index, std::span<const Mp4Sample> samples, int timescale) {
-  return join_fragments("", make_fragments(index, samples, timescale / fragments_per_second));
+std::int64_t count_fragment_frames(int timescale, std::int64_t frame_duration) {
+  return std::max((timescale / fragments_per_second + frame_duration - 1) / frame_duration, 1L);
+}
+
+Bytes write_video_fragment(SegmentIndex index, std::int64_t fragment_index, std::span<const Mp4Sample> samples) {
+  std::int64_t time = samples.front().time;
+  return join_fragments("", {make_fragment(get_first_sequence_number(index) + fragment_index, samples, time)});
 }
 
 Bytes write_source_segment(SegmentIndex index, std::span<const Mp4Sample> samples, int timescale, std::int64_t time,

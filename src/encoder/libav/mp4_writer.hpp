@@ -33,10 +33,12 @@ Bytes edit_init_segment(const Bytes& init_segment, std::string_view type, std::s
 /// `samples` are in decoding order. Their decoding times begin at the earliest presentation time, so composition
 /// offsets can be negative.
 Bytes write_audio_segment(SegmentIndex index, std::span<const Mp4Sample> samples);
-/// The same in fragments of about 0.25 s, so that a player can show the first while the others arrive.
-Bytes write_video_segment(SegmentIndex index, std::span<const Mp4Sample> samples, int timescale);
-/// The same after the box that media/source_segment.hpp describes. If all `samples` are hidden, it has an empty
-/// fragment at `time`.
+/// Video has fragments of about 0.25 s, so that a player can show the first while the others arrive.
+std::int64_t count_fragment_frames(int timescale, std::int64_t frame_duration);
+/// Returns one fragment of a transcoded segment. `fragment_index` counts from the start of that segment.
+Bytes write_video_fragment(SegmentIndex index, std::int64_t fragment_index, std::span<const Mp4Sample> samples);
+/// Returns all fragments after the box that media/source_segment.hpp describes. If all `samples` are hidden, it has an
+/// empty fragment at `time`.
 Bytes write_source_segment(SegmentIndex index, std::span<const Mp4Sample> samples, int timescale, std::int64_t time,
                            bool is_playable);
 

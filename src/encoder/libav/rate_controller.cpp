@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "encoder/libav/settings.hpp"
 
@@ -12,6 +13,7 @@ namespace {
 constexpr double halving_step = 5;
 /// The number of frames over which the complexity is averaged.
 constexpr std::int64_t averaged_frame_count = 8;
+constexpr double maximum_rate_factor = 51;
 constexpr double maximum_rise = 2;
 constexpr double maximum_fall = 0.5;
 
@@ -24,17 +26,17 @@ double get_size_factor(double rate_factor) { return std::exp2(-rate_factor / hal
 
 double get_rate_factor_step(double size_ratio) { return round_rate_factor(halving_step * std::log2(size_ratio)); }
 
-RateController::RateController(std::int64_t frame_count, double budget_size, double initial_rate_factor,
-                               double minimum_rate_factor)
-    : frame_count_(frame_count),
-      budget_size_(budget_size),
-      minimum_rate_factor_(minimum_rate_factor),
-      rate_factors_(codec_thread_count, initial_rate_factor) {}
+RateController::RateController(std::int64_t frame_count, double budget_size)
+    : frame_count_(frame_count), budget_size_(budget_size), rate_factors_(codec_thread_count, base_rate_factor) {}
+
+void RateController::set_predicted_size(double size) {
+  const double rate_factor = base_rate_factor + get_rate_factor_step(std::max(size / budget_size_, 1.0));
+  std::ranges::fill(rate_factors_, std::min(rate_factor, maximum_rate_factor));
+}
 
 void RateController::record_frame(std::int64_t size, bool can_adapt) {
   const double complexity = static_cast<double>(size) / get_size_factor(rate_factors_[finished_count_]);
   spent_size_ += static_cast<double>(size);
-  total_complexity_ += complexity;
   // The first frame is a keyframe, and says little about the others.
   if (const std::int64_t weight = std::min(finished_count_++, averaged_frame_count); weight > 0) {
     frame_complexity_ += (complexity - frame_complexity_) / static_cast<double>(weight);
@@ -54,12 +56,12 @@ void RateController::record_frame(std::int64_t size, bool can_adapt) {
                             ? current
                             : get_rate_factor_step(frame_complexity_ / std::max(frame_size, mean_size / 8));
   rate_factors_.push_back(std::clamp(std::clamp(target, current - maximum_fall, current + maximum_rise),
-                                     minimum_rate_factor_, maximum_rate_factor));
+                                     base_rate_factor, maximum_rate_factor));
 }
 
-double RateController::estimate_constant_rate_factor() const {
-  const double complexity = total_complexity_ + frame_complexity_ * static_cast<double>(frame_count_ - finished_count_);
-  return std::clamp(get_rate_factor_step(complexity / budget_size_), minimum_rate_factor_, maximum_rate_factor);
+double RateController::get_mean_rate_factor(std::int64_t first_frame) const {
+  return std::reduce(rate_factors_.begin() + first_frame, rate_factors_.begin() + frame_count_) /
+         static_cast<double>(frame_count_ - first_frame);
 }
 
 }  // namespace playhead

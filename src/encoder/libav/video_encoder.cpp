@@ -1,57 +1,38 @@
 #include "encoder/libav/video_encoder.hpp"
 
 #include "encoder/libav/codec.hpp"
-#include "encoder/libav/mp4_writer.hpp"
 #include "media/container/video_bitstream.hpp"
 #include "media/ladder.hpp"
 
 namespace playhead {
 namespace {
 
-/// If this many frames show that the rate factor must rise by more than `maximum_initial_error`, the segment starts
-/// again. Otherwise its first frames would be much better than the last ones of the preceding segment.
-constexpr std::size_t first_frame_count = 3;
-constexpr double maximum_initial_error = 1.5;
-/// The decoder may lead by this many frames, which covers a second start of the encoder.
-constexpr std::size_t maximum_task_count = 12;
+/// x264 is opened after this many frames, because its first frame restores the rate factor that it was opened with.
+constexpr std::int64_t probed_frame_count = 3;
+/// The decoder may lead by this many frames. A longer lead takes CPU time from the first fragment.
+constexpr std::size_t maximum_task_count = 4;
+/// A fragment is final only if it leaves this share of the mean bit rate for the rest of the segment.
+constexpr double reserved_rate_share = 0.6;
+/// With macroblock trees, x264 encodes at a quantizer that is this much above the rate factor.
+constexpr double quantizer_offset = 5.4;
+constexpr double minimum_override_step = 2;
 
 }  // namespace
 
-CodecContext open_x264_encoder(const Rendition& rendition, const Timeline& timeline, double rate_factor) {
-  CodecContext encoder = allocate_encoder("libx264");
-  encoder->width = rendition.width;
-  encoder->height = rendition.height;
-  encoder->sample_aspect_ratio = {1, 1};
-  encoder->pix_fmt = AV_PIX_FMT_YUV420P;
-  encoder->color_range = AVCOL_RANGE_MPEG;
-  encoder->colorspace = AVCOL_SPC_BT709;
-  encoder->color_primaries = AVCOL_PRI_BT709;
-  encoder->color_trc = AVCOL_TRC_BT709;
-  encoder->framerate = {static_cast<int>(timeline.frame_rate_numerator),
-                        static_cast<int>(timeline.frame_rate_denominator)};
-  encoder->time_base = av_inv_q(encoder->framerate);
-  // The last byte of the codec string is the level.
-  encoder->level = std::stoi(rendition.codecs.substr(rendition.codecs.size() - 2), nullptr, 16);
-  encoder->thread_count = codec_thread_count;
-  encoder->flags |= AV_CODEC_FLAG_GLOBAL_HEADER;
-  const bool is_small = rendition.width * rendition.height <= maximum_small_picture_size;
-  open_codec(*encoder,
-             fmt::format("{}{},crf={}", x264_options, is_small ? x264_small_picture_parameters : "", rate_factor));
-  return encoder;
-}
-
-VideoEncoder::VideoEncoder(const Rendition& rendition, const Timeline& timeline, SegmentIndex index,
-                           Orientation orientation, QualityLimit limit, EncodeMonitor& monitor, SubtitleOverlay overlay)
-    : rendition_(rendition),
+VideoEncoder::VideoEncoder(TranscodeTarget target, const Timeline& timeline, SegmentIndex index,
+                           Orientation orientation, EncodeMonitor& monitor, EncodedVideo previous_passes)
+    : target_(std::move(target)),
       timeline_(timeline),
       index_(index),
       frames_{timeline.get_first_frame(index), timeline.get_first_frame(index + 1)},
-      budget_size_(static_cast<double>(rendition.bits_per_second) / 8 * timeline.get_frame_time_s(frames_.size())),
-      limit_(limit),
+      budget_size_(static_cast<double>(target_.rendition.bits_per_second) / 8 *
+                   timeline.get_frame_time_s(frames_.size())),
       monitor_(monitor),
-      overlay_(std::move(overlay)),
-      converter_(rendition.width, rendition.height, orientation, std::bind_front(&VideoEncoder::queue_frame, this)) {
-  tasks_.emplace_back(std::async(std::launch::async, &VideoEncoder::start_encoder, this, limit.minimum_rate_factor));
+      converter_(target_.rendition.width, target_.rendition.height, orientation,
+                 std::bind_front(&VideoEncoder::queue_frame, this)),
+      controller_(frames_.size(), budget_size_),
+      output_(std::move(previous_passes)) {
+  tasks_.emplace_back(std::async(std::launch::async, [this] { probe_.emplace(target_.rendition, timeline_); }));
 }
 
 void VideoEncoder::add_frame(const AVFrame& frame) {
@@ -62,31 +43,18 @@ void VideoEncoder::add_frame(const AVFrame& frame) {
   converter_.convert_frame(*input);
 }
 
-EncodedVideo VideoEncoder::finish_segment() {
+EncodedVideo VideoEncoder::finish_pass() {
   converter_.flush();
   tasks_.back().get();
   submit_frame(nullptr);
-  const int timescale = get_video_timescale(timeline_);
-  const std::int64_t duration = timescale / timeline_.frame_rate_numerator * timeline_.frame_rate_denominator;
-  std::vector<Mp4Sample> samples;
-  samples.reserve(packets_.size());
-  for (const Packet& packet : packets_) {
-    samples.push_back({Bytes(replace_start_codes(get_packet_data(*packet))), packet->pts * duration, duration,
-                       (packet->flags & AV_PKT_FLAG_KEY) != 0});
+  if (!pending_samples_.empty()) {
+    output_.overrides.push_back({output_.frame_count, choose_override_quantizer()});
   }
-  const Bytes segment = write_video_segment(index_, samples, timescale);
-  return {segment, choose_retry_limit(static_cast<double>(segment.size()) / budget_size_)};
+  return std::move(output_);
 }
 
 void VideoEncoder::report_progress() const {
   monitor_.report_progress(static_cast<double>(packet_count_) / static_cast<double>(frames_.size()));
-}
-
-void VideoEncoder::start_encoder(double rate_factor) {
-  encoder_.reset();
-  encoder_ = open_x264_encoder(rendition_, timeline_, rate_factor);
-  controller_.emplace(frames_.size(), budget_size_, rate_factor, limit_.minimum_rate_factor);
-  packets_.clear();
 }
 
 void VideoEncoder::queue_frame(std::future<Frame> frame) {
@@ -105,50 +73,77 @@ void VideoEncoder::queue_frame(std::future<Frame> frame) {
 
 void VideoEncoder::encode_filtered_frame(Frame frame) {
   frame->pts = frames_.begin + filtered_frame_count_++;
-  overlay_.draw_cues(*frame, std::llround(1000 * timeline_.get_frame_time_s(frame->pts)));
+  target_.overlay.draw_cues(*frame, std::llround(1000 * timeline_.get_frame_time_s(frame->pts)));
   // x264 would keep the source's frame type.
   frame->pict_type = AV_PICTURE_TYPE_NONE;
-  submit_frame(frame.get());
-  if (!first_frames_) {
+  if (encoder_) {
+    submit_frame(frame.get());
     return;
   }
-  first_frames_->push_back(std::move(frame));
-  if (packets_.size() < first_frame_count) {
-    return;
+  probe_->add_frame(*frame);
+  probed_frames_.push_back(std::move(frame));
+  if (filtered_frame_count_ == std::min(probed_frame_count, frames_.size())) {
+    start_encoder();
   }
-  if (const double rate_factor = controller_->estimate_constant_rate_factor();
-      rate_factor > limit_.minimum_rate_factor + maximum_initial_error) {
-    start_encoder(rate_factor);
-    for (const Frame& first_frame : *first_frames_) {
-      submit_frame(first_frame.get());
-    }
+}
+
+void VideoEncoder::start_encoder() {
+  controller_.set_predicted_size(probe_->predict_size(frames_.size()));
+  probe_.reset();
+  encoder_ = open_x264_encoder(target_.rendition, timeline_,
+                               {.rate_factor = controller_.get_rate_factor(), .overrides = output_.overrides});
+  for (const Frame& frame : std::exchange(probed_frames_, {})) {
+    submit_frame(frame.get());
   }
-  first_frames_.reset();
 }
 
 void VideoEncoder::submit_frame(const AVFrame* frame) {
-  av_opt_set_double(encoder_->priv_data, "crf", controller_->get_rate_factor(), 0);
+  av_opt_set_double(encoder_->priv_data, "crf", controller_.get_rate_factor(), 0);
   encode_frame(*encoder_, frame, [this, frame](Packet packet) {
     // A new rate factor reaches x264 only together with a frame.
-    controller_->record_frame(packet->size, frame != nullptr);
-    packets_.push_back(std::move(packet));
-    packet_count_ = packets_.size();
+    controller_.record_frame(packet->size, frame != nullptr);
+    if (++packet_count_ > output_.frame_count) {
+      add_packet(*packet);
+    }
     report_progress();
   });
 }
 
-std::optional<QualityLimit> VideoEncoder::choose_retry_limit(double size_ratio) const {
-  if (size_ratio <= peak_bit_rate_factor) {
-    return std::nullopt;
+void VideoEncoder::add_packet(const AVPacket& packet) {
+  const int timescale = get_video_timescale(timeline_);
+  const std::int64_t duration = timescale / timeline_.frame_rate_numerator * timeline_.frame_rate_denominator;
+  pending_samples_.push_back({Bytes(replace_start_codes(get_packet_data(packet))), packet.pts * duration, duration,
+                              (packet.flags & AV_PKT_FLAG_KEY) != 0});
+  const std::int64_t fragment_frame_count = count_fragment_frames(timescale, duration);
+  // After a rejected fragment, the pending samples only measure the rest of the segment.
+  if (packet_count_ != std::min(output_.frame_count + fragment_frame_count, frames_.size())) {
+    return;
   }
-  if (limit_.minimum_rate_factor < maximum_rate_factor) {
-    const double raised_rate_factor = limit_.minimum_rate_factor + get_rate_factor_step(size_ratio);
-    return QualityLimit{
-        std::clamp(raised_rate_factor, controller_->estimate_constant_rate_factor(), maximum_rate_factor)};
+  const Bytes fragment = write_video_fragment(index_, output_.frame_count / fragment_frame_count, pending_samples_);
+  const double remaining_share = 1 - static_cast<double>(packet_count_) / static_cast<double>(frames_.size());
+  const double size_limit = (peak_bit_rate_factor - reserved_rate_share * remaining_share) * budget_size_;
+  const bool is_last_pass = !output_.overrides.empty() && output_.overrides.back().quantizer == maximum_quantizer;
+  if (static_cast<double>(output_.bytes.size() + fragment.size()) <= size_limit || is_last_pass) {
+    output_.bytes += fragment.view();
+    output_.frame_count = packet_count_;
+    pending_samples_.clear();
+    monitor_.report_fragment(target_.id, fragment);
   }
-  return limit_.repeat_count < frames_.size()
-             ? std::optional(QualityLimit{maximum_rate_factor, 2 * limit_.repeat_count})
-             : std::nullopt;
+}
+
+/// Returns the quantizer at which the pending samples are expected to fit, with the margin that the mean bit rate
+/// has below the peak. It exceeds that of the previous pass, so the number of passes is bounded.
+int VideoEncoder::choose_override_quantizer() const {
+  double pending_size = 0;
+  for (const Mp4Sample& sample : pending_samples_) {
+    pending_size += static_cast<double>(sample.data.size());
+  }
+  const double available_size = peak_bit_rate_factor * budget_size_ - static_cast<double>(output_.bytes.size());
+  const double quantizer = output_.overrides.empty()
+                               ? controller_.get_mean_rate_factor(output_.frame_count) + quantizer_offset
+                               : output_.overrides.back().quantizer;
+  const double step = get_rate_factor_step(pending_size * peak_bit_rate_factor / std::max(available_size, 1.0));
+  return std::min(static_cast<int>(std::lround(quantizer + std::max(step, minimum_override_step))), maximum_quantizer);
 }
 
 }  // namespace playhead

@@ -7,13 +7,6 @@
 
 namespace playhead {
 
-struct TranscodeTarget {
-  /// It may name a SubtitledVideo.
-  RenditionId id;
-  Rendition rendition;
-  SubtitleOverlay overlay;
-};
-
 /// Makes the segments of a film's ladder. It keeps the decoder for the successor of the previous segment.
 class VideoTranscoder {
  public:
@@ -24,11 +17,8 @@ class VideoTranscoder {
                                             EncodeMonitor& monitor);
 
  private:
-  using Encoders = std::vector<std::unique_ptr<VideoEncoder>>;
-
-  /// Returns one encoder for each of `targets`.
-  Encoders submit_frames(const SegmentContext& segment, std::span<const TranscodeTarget> targets, QualityLimit limit,
-                         EncodeMonitor& monitor);
+  /// Adds each frame of the segment to each of `encoders`.
+  void submit_frames(const SegmentContext& segment, std::span<const std::unique_ptr<VideoEncoder>> encoders);
 
   /// The decoder that segment `next_index_` may continue.
   std::unique_ptr<VideoDecoder> decoder_;

@@ -232,9 +232,10 @@ Bytes encode_sample_segment() {
   const Frame frame = make_black_frame();
   EncodeMonitor monitor;
   const Timeline timeline{.frame_count = 1};
-  VideoEncoder encoder(build_video_ladder(frame->width, frame->height).front(), timeline, {}, {}, {}, monitor);
+  VideoEncoder encoder({.rendition = build_video_ladder(frame->width, frame->height).front()}, timeline, {}, {},
+                       monitor);
   encoder.add_frame(*frame);
-  return encoder.finish_segment().segment;
+  return Bytes(encoder.finish_pass().bytes);
 }
 
 class X264Backend final : public Backend {
