@@ -190,12 +190,12 @@ export async function explainDeadSwarm(driver, { swarm_pid, title }) {
   await driver.waitForPlayback(await driver.getPositionS());
 }
 
-function mockList(driver, name, items, getText) {
+function mockList(driver, name, items, getText, member = name) {
   return driver.mockReplies(new RegExp(`/v1/${name}\\?`), 200, ({ searchParams }) => {
     const matches = items.filter((item) => getText(item).includes(searchParams.get("query")));
     return {
       total_count: matches.length,
-      [name]: matches.splice(searchParams.get("offset"), searchParams.get("limit")),
+      [member]: matches.splice(searchParams.get("offset"), searchParams.get("limit")),
     };
   });
 }
@@ -221,6 +221,7 @@ export async function browseLargeFleet(driver, { server_url, viewer_token, admin
   const listProblems = (kind) =>
     hosts.slice(0, 20).map(({ host }) => ({ kind, severity: "critical", host, film: "", title: "", cause: "a cause" }));
   await mockList(driver, "films", films, ({ title }) => title);
+  await mockList(driver, "titles", films, ({ title }) => title, "items");
   await mockList(driver, "hosts", hosts, ({ host }) => host);
   await driver.mockReplies(/\/v1\/health/, 200, () => ({
     counts: { up_hosts: 2700, host_lost: 300, disk_full: 25, etcd_connected: 2700, viewers: 45_000, films: 10_000 },
