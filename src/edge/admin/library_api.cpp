@@ -193,8 +193,9 @@ Task<HttpResponse> list_films(FilmApiContext& context, const ApiRequest& request
   PageSelector page(request, default_page_size, max_page_size);
   const std::optional<FilmState> state = parse_state_filter(request);
   std::vector<std::shared_ptr<const FilmRecord>> films;
+  // Without a filter it reads only the films of the page.
   const auto select_film = [&](const std::shared_ptr<const FilmSummary>& film) {
-    if ((!request.claims.film || request.claims.film == film->id) && state.value_or(film->state) == film->state &&
+    if ((!request.claims.film || request.claims.film == film->id) && (!state || state == film->state) &&
         page.select_folded_item(page.has_query() ? fold_title(context, film->title) : "")) {
       films.push_back(context.catalogue.find_film(film->id));
     }
@@ -208,7 +209,9 @@ Task<HttpResponse> list_films(FilmApiContext& context, const ApiRequest& request
     std::ranges::for_each(context.catalogue.get_films_by_title(), select_film);
   }
   Json descriptions = co_await describe_films(context, request.claims.role, std::move(films));
-  co_return make_json_response({{"films", std::move(descriptions)}, {"total_count", page.get_match_count()}});
+  co_return co_await run_blocking(context.loop, [&] {
+    return make_json_response({{"films", std::move(descriptions)}, {"total_count", page.get_match_count()}});
+  });
 }
 
 Task<HttpResponse> get_film(FilmApiContext& context, const ApiRequest& request) {
