@@ -124,11 +124,11 @@ void HistoryOracle::record_kill(int machine) {
 
 void HistoryOracle::record_disk_replacement(int machine, bool is_backup) {
   debts_[machine] = is_backup ? backup_debts_[machine] : std::map<CopyKey, Debts>();
-  record_move(machine);
+  record_move(machine, fleets_.fleet_indexes.at(machine));
 }
 
-void HistoryOracle::record_move(int machine) {
-  disk_change_times_.fill(fleets_.time.now());
+void HistoryOracle::record_move(int machine, int previous_fleet_index) {
+  disk_change_time_ = departure_times_.at(previous_fleet_index) = fleets_.time.now();
   for (Debts& debts : std::views::values(debts_[machine])) {
     for (Debt& debt : std::views::values(debts)) {
       debt.is_native = !debt.authorities.insert(fleets_.fleet_indexes.at(machine)).second && debt.is_native;
@@ -148,7 +148,7 @@ bool HistoryOracle::has_copy(int machine, const CopyKey& copy, const Tokens& tok
 
 void HistoryOracle::observe_states() {
   for (Host& host : std::views::values(fleets_.hosts)) {
-    if (!host.is_started || fleets_.time.now() < disk_change_times_.at(host.fleet_index) + view_lifetime) {
+    if (!host.is_started || fleets_.time.now() < disk_change_time_ + view_lifetime) {
       continue;
     }
     for (const auto& [film, record] : Catalogue::Films(host.catalogue.get_films())) {
@@ -241,7 +241,7 @@ bool HistoryOracle::transfer_debts(int machine, const CopyKey& copy) {
     }
   }
   return receiver_count >= 2 ||
-         fleets_.time.now() < disk_change_times_.at(fleets_.fleet_indexes[machine]) + verification_lifetime;
+         fleets_.time.now() < departure_times_.at(fleets_.fleet_indexes[machine]) + verification_lifetime;
 }
 
 void HistoryOracle::check_manifest_replacement(const fs::path& path) {

@@ -40,7 +40,7 @@ class HistoryOracle {
   void record_backup(int machine) { backup_debts_[machine] = debts_[machine]; }
   void record_disk_replacement(int machine, bool is_backup);
   /// Call it after the machine's fleet has changed.
-  void record_move(int machine);
+  void record_move(int machine, int previous_fleet_index);
 
   /// Adds the tokens of a host's entry to its fleet's running withdrawals, and records the origin of new ones.
   void observe_entry(Host& host, const FilmId& film);
@@ -99,9 +99,10 @@ class HistoryOracle {
   std::map<std::string, Origin> origins_;
   std::map<int, std::map<CopyKey, Debts>> debts_;
   std::map<int, std::map<CopyKey, Debts>> backup_debts_;
-  /// By fleet, when state of the other fleet last arrived, and when one of its disks was last replaced or moved.
+  /// By fleet, when state of the other fleet last arrived, and when one of its disks was last replaced or moved away.
   std::array<TimePoint, 2> transfer_times_{};
-  std::array<TimePoint, 2> disk_change_times_{};
+  std::array<TimePoint, 2> departure_times_{};
+  TimePoint disk_change_time_;
 };
 
 }  // namespace playhead

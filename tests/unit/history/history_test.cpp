@@ -312,12 +312,28 @@ class History : public HistoryFleets {
     }
   }
 
+  /// The disk may bring a surplus copy with pins that no other holder has, and that a full etcd does not carry.
+  void move_copy() {
+    for (int count = 0; count < 3; ++count) {
+      add_torrent();
+    }
+    time.advance(5s);
+    oracle.observe_states();
+    const int machine = draw(2) == 0 ? pick_machine() : static_cast<int>(fleet_indexes.size()) - 1;
+    move_machine(machine);
+    time.advance(draw(30) * 1ms);
+    record_action("fill_etcd", std::to_string(fleet_indexes.at(machine)));
+    fleets.at(fleet_indexes.at(machine))->etcd.set_full(true);
+    time.advance(5s);
+    fleets.at(fleet_indexes.at(machine))->etcd.set_full(false);
+  }
+
   void move_machine(int machine) {
     record_action("move_disk", fmt::format("{} to fleet {}", machine, 1 - fleet_indexes.at(machine)));
     kill_host(machine);
     fleet_indexes.at(machine) = 1 - fleet_indexes.at(machine);
     oracle.record_transfer(fleet_indexes.at(machine));
-    oracle.record_move(machine);
+    oracle.record_move(machine, 1 - fleet_indexes.at(machine));
     start_host(machine);
   }
 
@@ -408,8 +424,8 @@ class History : public HistoryFleets {
          {&History::add_torrent, &History::remove_film, &History::release_film, &History::keep_film,
           &History::rename_film, &History::undelete_film, &History::read_films, &History::restore_catalogue,
           &History::stop_host, &History::crash_between_writes, &History::replace_disk, &History::lose_catalogue_files,
-          &History::move_disk, &History::move_trash, &History::lose_etcd, &History::partition_fleet,
-          &History::heal_partitions, &History::shift_clock}) {
+          &History::move_disk, &History::move_trash, &History::move_copy, &History::lose_etcd,
+          &History::partition_fleet, &History::heal_partitions, &History::shift_clock}) {
       actions.insert(actions.end(), pick(std::array{0, 0, 0, 1, 1, 3}), action);
     }
     return actions;
