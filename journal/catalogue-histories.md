@@ -23,8 +23,8 @@ withdrawal that is a retention period old, or a purge or a shortage of space in 
 with the same pins.
 
 It makes three allowances. A report is not judged for 28 s after a disk has left, since the owner may still count it. A surplus
-copy may go for 10 s after another disk has left. A confirmed removal may be lost if both etcd and the host that confirmed it
-have lost their state.
+copy may go for 10 s after another disk has left its fleet. A confirmed removal may be lost if both etcd and the host that confirmed it
+have lost their state. It also compares each manifest with the one that it replaces, which must have no other pin.
 
 ## Findings
 
@@ -34,6 +34,11 @@ have lost their state.
 | 3 in 1,600 | An operator keeps a film, and a removal that has not read that pin arrives, also from another fleet on a moved disk | A pin ended with its addition, so the confirmed `keep` was destroyed. `keep` now also adds a request. A unit test had asserted the opposite result |
 | 1 in 2,400 | A host is cut off from etcd while its only peer is new | The host learnt that it was unregistered, and its last probe ended without withdrawing that vote. It never ranked itself again, so a film had no owner |
 | 1 in 1,200 | A crash between a copy's directory and its first manifest, and then a purge | The empty directory had no pins, so it stayed for ever. A start now removes it |
+| 2 in 24,000 | etcd is erased while a host starts, and is then restored | [Two bugs](catalogue-join.md#returning-to-a-fleet) in a change of the fleet's id |
+| 2 in 100,000 | After a restore, a registration reuses a revision below the relay's cursor | The relay replaced its watch for ever, and a host stayed unknown. After two stalls at one revision it loads the topic, and replaces the epoch if that has a key that it has missed |
+| 1 in 100,000 | An old disk resumes from a revision that a restored etcd has reused, and no peer has the removal | A host now joins every entry that its own relay loads. Gossip takes it from the 16 relays to the others |
+| 1 in 100,000 | etcd is restored between a removal's commit and its reply | The oracle was wrong: it looked only for later losses. It now excuses this one if etcd indeed lacks the removal at the reply. Reading that code showed that a repeated `remove` returned without writing what etcd had lost, which it now does |
+| 1 in 1,600, once a history could fill etcd | A purge fails on a dying disk, which is moved to a fleet whose etcd is down | The host completed the other fleet's purge. Until it has read the fleet's id, it treats every mark as another fleet's |
 
 The second appeared only after the oracle had been strengthened to kill a mutant, after 9,000 histories had passed without it.
 
@@ -49,12 +54,20 @@ Each row is one change to the source. The count is the number of histories befor
 | The appended files in the source id | 1 | Wrong bytes |
 | The reader's comparison of source ids | 25 | Wrong bytes |
 | The sync of a pin before its copy counts | 33 | A false report of `kept` |
-| The merge of manifests into the catalogue | 81 | No convergence |
-| New ids at an import | 447 | An unlink |
-| The restart of the trash's timer at a new pin | 1,349 | An unlink |
-| The transfer of a surplus copy's pins | 468 in one series of seeds, none in 1,500 of another | An unlink |
-| The join of the manifest with the catalogue's entry, in place of a copy | **None in 1,500** | The merge at a start already puts all that the manifest has into the catalogue |
-| The weaker status of another fleet's removal | **None in over 2,000** | It needs a removal, a move and a shortage of space within 40 s. Unit tests cover it |
+| The merge of manifests into the catalogue | 33 | No convergence |
+| New ids at an import | 14 | A kept film is not listed |
+| The restart of the trash's timer at a new pin | 907 | An unlink |
+| The transfer of a surplus copy's pins | 23 fail in 1,600 | An unlink |
+| The join of the manifest with the catalogue's entry, in place of a copy | 1 | A manifest loses a pin |
+| The weaker status of another fleet's removal | 194 | An unlink |
+
+The first six rows are from before the last three were detected. Those had survived 1,500 histories each, for different reasons:
+
+| Safeguard | Why its removal survived | Change |
+|---|---|---|
+| The pins' transfer | The oracle excused every deletion for 10 s after a move, also in the fleet that had gained the disk | Only a departure excuses; one action brings a surplus copy and fills etcd |
+| The manifest's join | The catalogue nearly always gets the lost pin back before a purge | The check of each manifest |
+| The weaker status | It needs a removal, a move and a shortage of space within 40 s | One action does that |
 
 Uniform actions killed only seven of these in 600 histories each. Each history now omits about half of the actions, triples a
 few and aims most commands at one film, and one action deletes a host's catalogue files.

@@ -38,6 +38,7 @@ class FilmCatalogue : public Catalogue {
   void set_previous_catalogue(PreviousCatalogue& previous) { previous_ = &previous; }
   /// Returns once the replica has all that etcd has. It stays current from then on.
   Task<> start();
+  bool is_fleet_id_established() const { return fleet_id_established_.is_ready(); }
   /// Copies what a few other hosts have, for the changes that etcd has lost or cannot deliver.
   Task<> copy_from_peers();
   /// On a host that runs alone, writes the file whose space a removal takes on a full file system, if it is missing.

@@ -269,7 +269,8 @@ class Host {
   Catalogue& catalogue_ = cluster_.get_catalogue();
   SegmentService& segments_ = cluster_.get_segments();
   std::unique_ptr<Swarm> swarm_ = make_swarm(loop_, storage_.get_quota(), directory_, config_.swarm);
-  FleetSourceManager source_manager_{{{loop_, rpc_, cluster_.get_host_directory(), catalogue_, config_.source},
+  FleetSourceManager source_manager_{{{loop_, rpc_, cluster_.get_host_directory(), catalogue_, config_.source,
+                                       std::bind_front(&Cluster::is_fleet_known, &cluster_)},
                                       *swarm_,
                                       storage_.get_segment_store(),
                                       storage_.get_source_store(),

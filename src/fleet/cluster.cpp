@@ -238,6 +238,8 @@ Task<> Cluster::leave() {
   }
 }
 
+bool Cluster::is_fleet_known() const { return parts_->catalogue.is_fleet_id_established(); }
+
 Membership& Cluster::get_membership() { return parts_->hosts; }
 
 HostDirectory& Cluster::get_host_directory() { return parts_->hosts; }

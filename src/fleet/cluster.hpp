@@ -53,6 +53,9 @@ class Cluster {
   /// Hands over the segments that their replicas lack, for a few seconds at most, and deregisters the host.
   Task<> leave();
 
+  /// Returns whether this process has read the fleet's id from etcd, or runs alone and has started.
+  bool is_fleet_known() const;
+
   Membership& get_membership();
   HostDirectory& get_host_directory();
   EtcdAddresses& get_etcd_addresses();

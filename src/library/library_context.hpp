@@ -17,6 +17,8 @@ struct LibraryContext {
   HostDirectory& hosts;
   Catalogue& catalogue;
   SourceOptions options;
+  /// False until the host has read the fleet's id. Its disk may have been moved from another fleet.
+  std::function<bool()> is_fleet_known = [] { return true; };
 
   bool is_owned(const FilmSummary& film) const {
     return hosts.may_be_owner(film.id) && hosts.is_local(find_film_owner(hosts, film));

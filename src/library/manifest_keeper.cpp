@@ -233,6 +233,10 @@ void ManifestKeeper::advance_state(const CopyKey& copy, State& state) {
   const TimePoint now = context_.loop.now();
   join_catalogue_entry(copy, state.manifest);
   const CopyPins previous = std::exchange(state.pins, list_copy_pins(copy, state.manifest.entry));
+  const bool awaits_fleet_id = state.pins.status > PinStatus::withdrawn_elsewhere && !context_.is_fleet_known();
+  if (awaits_fleet_id) {
+    state.pins.status = PinStatus::withdrawn_elsewhere;
+  }
   const Duration elapsed_time = now - std::exchange(state.update_time, now);
   // The film may have been undeleted and removed again since the last join, or removed after its release.
   const bool has_stayed = is_withdrawn(previous.status) && is_withdrawn(state.pins.status) &&
@@ -241,7 +245,7 @@ void ManifestKeeper::advance_state(const CopyKey& copy, State& state) {
   state.update_timer = {};
   if (is_withdrawn(state.pins.status)) {
     const Duration remaining_time =
-        is_expired(state) ? expiry_retry_delay : trash_retention_ - state.manifest.trash_time;
+        is_expired(state) || awaits_fleet_id ? expiry_retry_delay : trash_retention_ - state.manifest.trash_time;
     const Duration delay =
         state.pins.status == PinStatus::purged ? Duration() : std::min(remaining_time, trash_save_interval);
     state.update_timer = context_.loop.schedule(now + delay, [this, copy] { request_update(copy); });

@@ -107,7 +107,7 @@ LibraryFleet::Host::Host(LibraryFleet& fleet, int number)
           loop.spawn(store.remove_film(film));
         }
       })),
-      manager({{loop, *rpc, hosts, fleet.catalogue, fleet.options},
+      manager({{loop, *rpc, hosts, fleet.catalogue, fleet.options, [&fleet] { return fleet.is_fleet_known; }},
                swarm,
                store,
                sources,

@@ -182,6 +182,7 @@ class LibraryFleet {
   std::map<FilmId, ModelTorrent> torrents;
   SharedCatalogue catalogue{torrents};
   std::set<FilmId> removed_films;
+  bool is_fleet_known = true;
   /// These apply to the hosts that start later. With a `site_count` of 0 they have no labels.
   int site_count = 0;
   SourceOptions options;

@@ -269,6 +269,19 @@ TEST_F(TrashTest, CopyWhoseManifestCannotBeReadIsNotPurged) {
   EXPECT_THAT(count_copies(film), Pair(0, 0));
 }
 
+TEST_F(TrashTest, PurgeWaitsUntilTheHostKnowsThatItsDiskHasNotBeenMoved) {
+  start_hosts(1);
+  const FilmId film = keep_film();
+  is_fleet_known = false;
+  restart_host(0, [&] { remove_film(film, PinStatus::purged); });
+
+  time.advance(1min);
+  EXPECT_THAT(count_copies(film), Pair(1, 1));
+  is_fleet_known = true;
+  time.advance(1min);
+  EXPECT_THAT(count_copies(film), Pair(0, 0));
+}
+
 TEST_F(TrashTest, CopyOfAnEarlierReleaseGetsItsSourceIdAndItsManifest) {
   const FilmId film = make_torrent(film_size, {1000});
   torrents.at(film).bytes_per_second = 0;
