@@ -154,11 +154,15 @@ Task<Fields> MemberStore::read_fields(FieldQuery query) {
   co_return co_await run_blocking(loop_, [&] {
     Fields joined;
     for (const std::string_view text : texts) {
-      join_maps(joined, decode_fields(text));
+      Fields fields = decode_fields(text);
+      joined.merge(fields);
+      join_maps(joined, fields);
     }
     Fields named;
-    for (auto& [key, field] : joined) {
-      named.emplace_hint(named.end(), key.substr(query.prefix.size()), std::move(field));
+    while (!joined.empty()) {
+      auto field = joined.extract(joined.begin());
+      field.key().erase(0, query.prefix.size());
+      named.insert(named.end(), std::move(field));
     }
     return named;
   });

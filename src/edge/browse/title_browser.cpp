@@ -14,7 +14,7 @@ TitleBrowser::TitleBrowser(EventLoop& loop, Catalogue& catalogue, ProgressRecord
     : loop_(loop),
       catalogue_(catalogue),
       recorder_(recorder),
-      catalogue_changes_(catalogue.subscribe([this](const FilmId& /*film*/) { ++catalogue_version_; })) {
+      catalogue_changes_(catalogue.subscribe(std::bind_front(&TitleBrowser::record_change, this))) {
   loop.supervise("edge.index_titles", [this] { return refresh_periodically(); });
 }
 
@@ -52,6 +52,13 @@ Task<std::optional<MemberProgress>> TitleBrowser::try_read_progress(const TokenC
     log_warning("progress_not_read", {{"reason", error.what()}});
   }
   co_return std::nullopt;
+}
+
+/// Most changes of a record, such as those of the library, are none of the index.
+void TitleBrowser::record_change(const FilmId& film) {
+  if (indexed_version_ != catalogue_version_ || !index_->is_current(film, catalogue_.find_summary(film).get())) {
+    ++catalogue_version_;
+  }
 }
 
 /// The first index takes the longest, so no request should have to wait for it.

@@ -27,6 +27,7 @@ class TitleBrowser {
   }
 
  private:
+  void record_change(const FilmId& film);
   Task<> refresh_periodically();
 
   EventLoop& loop_;

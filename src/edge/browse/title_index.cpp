@@ -41,8 +41,22 @@ void claim_file_name(std::unordered_map<std::string_view, const TitleIndex::Titl
 
 auto get_number(const TitleIndex::Film* film) { return std::pair(film->season, film->episode); }
 
-std::pair<std::string_view, bool> get_identity(const TitleIndex::Title* title) {
-  return {title->file_name, title->is_series};
+const std::string& get_id(const TitleIndex::Title& title) {
+  return title.is_series ? static_cast<const TitleIndex::Series&>(title).id
+                         : static_cast<const TitleIndex::Film&>(title).id.value;
+}
+
+std::uint64_t compute_fingerprint(const FilmSummary& record) {
+  std::uint64_t fingerprint =
+      compute_checksum(record.title, 2 * record.addition_version + (record.state == FilmState::ready ? 1 : 0));
+  if (const auto& metadata = record.metadata) {
+    const auto imdb = metadata->external_ids.find("imdb");
+    fingerprint = compute_checksum(
+        fmt::format("{} {} {} {} {}", metadata->year, metadata->season.value_or(-1), metadata->episode.value_or(-1),
+                    imdb != metadata->external_ids.end() ? imdb->second : "", metadata->series),
+        fingerprint);
+  }
+  return fingerprint;
 }
 
 template <typename Result, typename Map>
@@ -64,16 +78,48 @@ TitleIndex::TitleIndex(const std::vector<std::shared_ptr<const FilmSummary>>& re
   for (Series& series : std::views::values(series_)) {
     std::ranges::sort(series.episodes, {},
                       [](const Film* film) { return std::tie(film->season, film->episode, film->added_at, film->id); });
-    titles_by_title_.push_back(&series);
   }
   assign_file_names();
-  std::ranges::sort(titles_by_title_, [](const Title* left, const Title* right) {
+  sort_titles();
+}
+
+bool TitleIndex::is_current(const FilmId& id, const FilmSummary* record) const {
+  const Film* film = find_film(id);
+  return film == nullptr || record == nullptr ? film == nullptr && record == nullptr
+                                              : film->fingerprint == compute_fingerprint(*record);
+}
+
+void TitleIndex::sort_titles() {
+  std::vector<std::pair<std::size_t, Title*>> known;
+  std::vector<Title*> others;
+  for (Series& series : std::views::values(series_)) {
+    others.push_back(&series);
+  }
+  for (Film& film : films_) {
+    if (film.series == nullptr && film.rank) {
+      known.emplace_back(*film.rank, &film);
+    } else if (film.series == nullptr) {
+      others.push_back(&film);
+    }
+  }
+  const auto precedes = [](const Title* left, const Title* right) {
     const std::weak_ordering order = compare_titles(left->folded_title, right->folded_title);
-    return order != 0 ? order < 0 : get_identity(left) < get_identity(right);
-  });
-  titles_by_time_ = titles_by_title_;
-  std::ranges::sort(titles_by_time_, std::greater(),
-                    [](const Title* title) { return std::pair(title->added_at, get_identity(title)); });
+    return order != 0 ? order < 0 : get_id(*left) < get_id(*right);
+  };
+  std::ranges::sort(known);
+  std::ranges::sort(others, precedes);
+  std::vector<Title*> sorted;
+  std::ranges::merge(std::views::values(known), others, std::back_inserter(sorted), precedes);
+  std::vector<std::pair<Timestamp, std::size_t>> by_time;
+  by_time.reserve(sorted.size());
+  for (Title* title : sorted) {
+    title->rank = by_time.size();
+    by_time.emplace_back(-title->added_at, *title->rank);
+  }
+  std::ranges::sort(by_time);
+  titles_by_title_.assign(sorted.begin(), sorted.end());
+  std::ranges::transform(by_time, std::back_inserter(titles_by_time_),
+                         [&sorted](const auto& entry) { return sorted[entry.second]; });
 }
 
 void TitleIndex::add_film(const FilmSummary& record, const TitleIndex* previous,
@@ -82,8 +128,13 @@ void TitleIndex::add_film(const FilmSummary& record, const TitleIndex* previous,
   const Film* known = previous != nullptr ? previous->find_film(record.id) : nullptr;
   Film& film = films_.emplace_back();
   film.title = record.title;
-  film.folded_title =
-      known != nullptr && known->title == record.title ? known->folded_title : fold_searched_text(record.title);
+  film.fingerprint = compute_fingerprint(record);
+  if (known != nullptr && known->title == record.title) {
+    film.folded_title = known->folded_title;
+    film.rank = known->rank;
+  } else {
+    film.folded_title = fold_searched_text(record.title);
+  }
   film.added_at = record.addition_version;
   film.is_ready = record.state == FilmState::ready;
   film.id = record.id;
@@ -91,7 +142,6 @@ void TitleIndex::add_film(const FilmSummary& record, const TitleIndex* previous,
   film.imdb_id = metadata.external_ids.contains("imdb") ? metadata.external_ids.at("imdb") : "";
   films_by_id_.emplace(film.id.value, &film);
   if (!metadata.is_episode()) {
-    titles_by_title_.push_back(&film);
     return;
   }
   Series*& series = series_by_title[metadata.series];
@@ -106,6 +156,7 @@ void TitleIndex::add_film(const FilmSummary& record, const TitleIndex* previous,
   series->is_ready = series->is_ready || film.is_ready;
   series->episodes.push_back(&film);
   film.series = series;
+  film.rank.reset();
   film.season = metadata.season.value_or(1);
   film.episode = *metadata.episode;
 }
@@ -115,10 +166,10 @@ void TitleIndex::assign_file_names() {
     claim_file_name(series_by_file_name_, series, make_file_name(series.title), id);
   }
   // A player's library knows a film by its name, so a later addition must not take it.
-  std::vector<Film*> by_time(films_.size());
-  std::ranges::transform(films_, by_time.begin(), [](Film& film) { return &film; });
-  std::ranges::sort(by_time, {}, [](const Film* film) { return std::tie(film->added_at, film->id); });
-  for (Film* film : by_time) {
+  std::vector<std::pair<Timestamp, Film*>> by_time(films_.size());
+  std::ranges::transform(films_, by_time.begin(), [](Film& film) { return std::pair(film.added_at, &film); });
+  std::ranges::sort(by_time);
+  for (Film* film : std::views::values(by_time)) {
     claim_file_name(films_by_file_name_, *film, make_film_name(*film), film->id.value);
   }
 }

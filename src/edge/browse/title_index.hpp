@@ -25,6 +25,8 @@ class TitleIndex {
     /// For a series, whether any episode is.
     bool is_ready = false;
     bool is_series = false;
+    /// Its index in the order of titles. An episode has none.
+    std::optional<std::size_t> rank;
   };
 
   struct Film : Title {
@@ -35,6 +37,8 @@ class TitleIndex {
     const Series* series = nullptr;
     int season = 0;
     int episode = 0;
+    /// Covers all that the index takes from the film's record.
+    std::uint64_t fingerprint = 0;
   };
 
   struct Series : Title {
@@ -53,11 +57,14 @@ class TitleIndex {
     bool needs_ready = false;
   };
 
-  /// `previous` may be null. It saves the folding of unchanged titles, which is most of the work.
+  /// `records` are in the order of their ids. `previous` may be null; it saves the folding and sorting of unchanged
+  /// titles, which is most of the work.
   TitleIndex(const std::vector<std::shared_ptr<const FilmSummary>>& records, const TitleIndex* previous);
   TitleIndex(const TitleIndex&) = delete;
   TitleIndex& operator=(const TitleIndex&) = delete;
 
+  /// Returns whether the index has all that it would take from `record`, which is null for a removed film.
+  bool is_current(const FilmId& id, const FilmSummary* record) const;
   const std::vector<Film>& get_films() const { return films_; }
   /// Each returns null if there is none.
   const Film* find_film(const FilmId& id) const;
@@ -78,6 +85,7 @@ class TitleIndex {
   void add_film(const FilmSummary& record, const TitleIndex* previous,
                 std::unordered_map<std::string, Series*>& series_by_title);
   void assign_file_names();
+  void sort_titles();
 
   std::vector<Film> films_;
   std::map<std::string, Series> series_;

@@ -69,16 +69,19 @@ FieldValues make_track_fields(const FilmId& film, const FilmInfo& info, Renditio
 }
 
 double MemberProgress::get_position_s(const FilmId& film) const {
-  const Json position_s = get_value(get_position_name(film));
-  return position_s.is_number() ? position_s.get<double>() : 0;
+  const auto field = fields_->find(get_position_name(film));
+  return field == fields_->end() ? 0 : std::strtod(field->second.value.c_str(), nullptr);
 }
 
-bool MemberProgress::is_watched(const FilmId& film) const { return get_value(get_watched_name(film)) == true; }
+bool MemberProgress::is_watched(const FilmId& film) const {
+  const auto field = fields_->find(get_watched_name(film));
+  return field != fields_->end() && field->second.value == "true";
+}
 
 std::vector<FilmId> MemberProgress::list_played_films() const {
   std::multimap<Timestamp, FilmId, std::greater<>> by_time;
-  for (auto field = fields_.lower_bound(std::string(position_prefix));
-       field != fields_.end() && field->first.starts_with(position_prefix); ++field) {
+  for (auto field = fields_->lower_bound(std::string(position_prefix));
+       field != fields_->end() && field->first.starts_with(position_prefix); ++field) {
     by_time.emplace(field->second.written_at, field->first.substr(position_prefix.size()));
   }
   std::vector<FilmId> films;
@@ -130,8 +133,8 @@ Json MemberProgress::get_language(RenditionKind kind) const {
 }
 
 Json MemberProgress::get_value(const std::string& name) const {
-  const auto field = fields_.find(name);
-  return field == fields_.end() ? Json() : Json::parse(field->second.value);
+  const auto field = fields_->find(name);
+  return field == fields_->end() ? Json() : Json::parse(field->second.value);
 }
 
 }  // namespace playhead

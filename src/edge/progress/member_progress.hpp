@@ -21,7 +21,7 @@ FieldValues make_track_fields(const FilmId& film, const FilmInfo& info, Renditio
 
 class MemberProgress {
  public:
-  explicit MemberProgress(Fields fields = {}) : fields_(std::move(fields)) {}
+  explicit MemberProgress(Fields fields = {}) : fields_(std::make_shared<const Fields>(std::move(fields))) {}
 
   double get_position_s(const FilmId& film) const;
   bool is_watched(const FilmId& film) const;
@@ -37,7 +37,8 @@ class MemberProgress {
  private:
   Json get_value(const std::string& name) const;
 
-  Fields fields_;
+  /// Shared, because a copy of thousands of fields would block the event loop.
+  std::shared_ptr<const Fields> fields_;
 };
 
 }  // namespace playhead

@@ -166,6 +166,22 @@ TEST_F(ProgressTest, SeriesAreGroupedAndInNumericOrder) {
   EXPECT_EQ(get_progress(0, ada, "e2").at("next_episode").at("film_id"), "s2");
 }
 
+TEST_F(ProgressTest, TheListFollowsEachChangeOfATitleOrOfItsMetadata) {
+  start_hosts(1);
+  for (const char* title : {"B", "H", "D"}) {
+    add_film(title, title);
+    list_titles("/v1/titles");
+  }
+  const auto edit_film = [this](const std::string& film, const Json& body) {
+    EXPECT_EQ(call_admin(0, {"PATCH", "/v1/films/" + film, {}, body.dump()}).status, 200);
+    return list_titles("/v1/titles");
+  };
+  EXPECT_THAT(edit_film("H", {{"title", "A"}}), ElementsAre("A", "B", "D", "film"));
+  EXPECT_THAT(edit_film("B", {{"series", "E"}, {"episode", 1}}), ElementsAre("A", "D", "E", "film"));
+  EXPECT_THAT(edit_film("B", {{"series", "C"}}), ElementsAre("A", "C", "D", "film"));
+  EXPECT_THAT(edit_film("B", {{"series", nullptr}, {"episode", nullptr}}), ElementsAre("A", "B", "D", "film"));
+}
+
 TEST_F(ProgressTest, ContinueWatchingHasOneEpisodeOfASeriesAndTheLatestFirst) {
   start_hosts(1);
   add_series();
