@@ -163,7 +163,7 @@ def run_benchmark(environment: Environment, arguments: argparse.Namespace) -> No
     wait_until(is_converted, "every entry to be in etcd", TIMEOUT_S)
     host, start_time = cluster.hosts[0], time.monotonic()
     store_progress(host, arguments.members, arguments.films)
-    size_mb = sum(path.stat().st_size for path in host.data_directory.glob("members/*")) // 10**6
+    size_mb = sum(path.stat().st_size for path in host.data_directory.glob("members/????")) // 10**6
     print(f"restore of {arguments.members} members: {time.monotonic() - start_time:.0f} s, {size_mb} MB on a host")
     Benchmark(host, environment.directory, arguments.members, arguments.samples).measure_listings(arguments.films)
     for delay_s in (0, 65):
