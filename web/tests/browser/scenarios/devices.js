@@ -1,4 +1,4 @@
-/** The browser side of tests/system/browser/test_devices.py. */
+/** The browser side of tests/system/browser/test_other_devices.py. */
 import assert from "node:assert/strict";
 import { createRequire } from "node:module";
 
