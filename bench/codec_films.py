@@ -24,6 +24,7 @@ class VideoFormat:
 FORMATS = {
     "h264-720p": VideoFormat(720, f"{X264_OPTIONS} -b:v 4M {SDR_OPTIONS}"),
     "h264-1080p": VideoFormat(1080, f"{X264_OPTIONS} -b:v 8M {SDR_OPTIONS}"),
+    "h264-1080p-low": VideoFormat(1080, f"{X264_OPTIONS} -b:v 500k {SDR_OPTIONS}"),
     "hevc-1080p": VideoFormat(1080, f"{X265_OPTIONS} -preset superfast -b:v 5M {SDR_OPTIONS}"),
     "hdr-2160p": VideoFormat(2160, f"{X265_OPTIONS} -preset ultrafast -b:v 16M {HDR_OPTIONS}"),
 }

@@ -68,7 +68,8 @@ Bytes ReferenceFilm::make_segment(const RenditionId& rendition, SegmentIndex ind
 
 double ReferenceFilm::compute_encode_floor_s(const RenditionId& rendition, SegmentIndex index) const {
   const SegmentIndex own_index = own_timeline_.find_segment(timeline_.get_segment_start_s(index));
-  return compute_segment_cost(index_, rendition, own_index).get_cold_duration_s();
+  return compute_segment_cost(index_, {&rendition, 1}, own_index, backend_options_.simulated_byte_divisor)
+      .get_cold_duration_s();
 }
 
 }  // namespace playhead::sim

@@ -30,6 +30,9 @@ void add_content_options(CLI::App& command, Json& document) {
   add_json_option<double>(command, "--duration-s", document, "duration_s", "Duration of the film");
   add_json_option<std::int64_t>(command, "--size-bytes", document, "size_bytes", "Size of the synthetic film");
   add_json_option<std::string>(command, "--container", document, "container", "mkv, mp4 or mp4-tail");
+  add_json_option<std::string>(command, "--codec", document, "codec", "h264 or hevc");
+  add_json_option<int>(command, "--height", document, "height", "720, 1080 or 2160");
+  add_json_option<bool>(command, "--is-hdr", document, "is_hdr", "true or false; HDR10 needs hevc");
   add_json_option<std::array<double, 2>>(command, "--keyframe-interval-s", document, "keyframe_interval_s",
                                          "Minimum and maximum keyframe spacing");
   add_json_option<double>(command, "--bitrate-variation", document, "bitrate_variation",

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "media/film_info.hpp"
+#include "sim/workload/workload.hpp"
 
 namespace playhead::sim {
 
@@ -19,6 +20,7 @@ struct KeyframeInterval {
 
 /// The positions of a film's frames. The file is a head, the intervals in order, and a tail.
 struct FilmLayout {
+  VideoSpec video;
   Timeline timeline;
   std::vector<Chapter> chapters;
   std::vector<KeyframeInterval> intervals;

@@ -1,5 +1,6 @@
+#include "sim/film/big_endian.hpp"
 #include "sim/film/container_format.hpp"
-#include "sim/film/h264.hpp"
+#include "sim/film/video_bitstream.hpp"
 
 namespace playhead::sim {
 namespace {
@@ -32,6 +33,10 @@ enum class Id : std::uint32_t {
   video = 0xe0,
   pixel_width = 0xb0,
   pixel_height = 0xba,
+  colour = 0x55b0,
+  matrix_coefficients = 0x55b1,
+  transfer_characteristics = 0x55ba,
+  primaries = 0x55bb,
   chapters = 0x1043a770,
   edition_entry = 0x45b9,
   chapter_atom = 0xb6,
@@ -98,14 +103,22 @@ std::string make_info(const Timeline& timeline) {
                           make_element(Id::muxing_app, "playhead-sim") + make_element(Id::writing_app, "playhead-sim"));
 }
 
-std::string make_tracks(const Timeline& timeline) {
+std::string make_video_settings(const VideoSpec& video) {
+  const std::string colour = make_integer<1>(Id::matrix_coefficients, bt2020_matrix) +
+                             make_integer<1>(Id::transfer_characteristics, pq_transfer) +
+                             make_integer<1>(Id::primaries, bt2020_primaries);
+  return make_element(Id::video, make_integer<2>(Id::pixel_width, video.get_width()) +
+                                     make_integer<2>(Id::pixel_height, video.height) +
+                                     (video.is_hdr ? make_element(Id::colour, colour) : ""));
+}
+
+std::string make_tracks(const Timeline& timeline, const VideoSpec& video) {
   const std::string entry =
       make_integer<1>(Id::track_number, video_track_number) + make_integer<1>(Id::track_uid, video_track_number) +
       make_integer<1>(Id::track_type, video_track_type) +
       make_integer<4>(Id::default_duration, std::llround(timeline.get_frame_time_s(1) * 1e9)) +
-      make_element(Id::codec_id, "V_MPEG4/ISO/AVC") + make_element(Id::codec_private, make_decoder_configuration()) +
-      make_element(Id::video,
-                   make_integer<2>(Id::pixel_width, picture_width) + make_integer<2>(Id::pixel_height, picture_height));
+      make_element(Id::codec_id, video.codec == VideoCodec::h264 ? "V_MPEG4/ISO/AVC" : "V_MPEGH/ISO/HEVC") +
+      make_element(Id::codec_private, make_decoder_configuration(video)) + make_video_settings(video);
   return make_element(Id::tracks, make_element(Id::track_entry, entry));
 }
 
@@ -142,7 +155,7 @@ class MatroskaFormat final : public ContainerFormat {
  public:
   std::string make_head(const FilmLayout& layout) const override {
     std::vector<std::pair<Id, std::string>> elements{{Id::info, make_info(layout.timeline)},
-                                                     {Id::tracks, make_tracks(layout.timeline)}};
+                                                     {Id::tracks, make_tracks(layout.timeline, layout.video)}};
     if (!layout.chapters.empty()) {
       elements.emplace_back(Id::chapters, make_chapters(layout.chapters));
     }

@@ -1,6 +1,7 @@
 #include "core/error.hpp"
+#include "sim/film/big_endian.hpp"
 #include "sim/film/container_format.hpp"
-#include "sim/film/h264.hpp"
+#include "sim/film/video_bitstream.hpp"
 
 // The boxes of ISO/IEC 14496-12. The timescale is the frame rate's numerator.
 namespace playhead::sim {
@@ -34,14 +35,19 @@ std::string make_time_fields(const Timeline& timeline) {
   return encode_big_endian<4>(0, 0, timeline.frame_rate_numerator, get_duration_ticks(timeline));
 }
 
-std::string make_sample_description() {
+std::string make_sample_description(const VideoSpec& video) {
   constexpr int resolution = 72 * fixed_one;
   constexpr int color_depth = 24;
+  const bool is_h264 = video.codec == VideoCodec::h264;
+  const std::string colour =
+      "nclx" + encode_big_endian<2>(bt2020_primaries, pq_transfer, bt2020_matrix) + make_zeros(1);
   const std::string entry = make_zeros(6) + encode_big_endian<2>(1) + make_zeros(16) +
-                            encode_big_endian<2>(picture_width, picture_height) +
+                            encode_big_endian<2>(video.get_width(), video.height) +
                             encode_big_endian<4>(resolution, resolution, 0) + encode_big_endian<2>(1) + make_zeros(32) +
-                            encode_big_endian<2>(color_depth, 0xffff) + make_box("avcC", make_decoder_configuration());
-  return make_full_box("stsd", encode_big_endian<4>(1) + make_box("avc1", entry));
+                            encode_big_endian<2>(color_depth, 0xffff) +
+                            make_box(is_h264 ? "avcC" : "hvcC", make_decoder_configuration(video)) +
+                            (video.is_hdr ? make_box("colr", colour) : "");
+  return make_full_box("stsd", encode_big_endian<4>(1) + make_box(is_h264 ? "avc1" : "hvc1", entry));
 }
 
 std::string make_sample_table(const FilmLayout& layout) {
@@ -59,7 +65,7 @@ std::string make_sample_table(const FilmLayout& layout) {
     }
   }
   const std::string durations = encode_big_endian<4>(1, timeline.frame_count, timeline.frame_rate_denominator);
-  return make_box("stbl", make_sample_description() + make_full_box("stts", durations) +
+  return make_box("stbl", make_sample_description(layout.video) + make_full_box("stts", durations) +
                               make_full_box("stss", keyframes) + make_full_box("stsc", chunk_lengths) +
                               make_full_box("stsz", sample_sizes) + make_full_box("co64", chunk_offsets));
 }
@@ -79,9 +85,10 @@ std::string make_media(const FilmLayout& layout) {
 
 std::string make_track(const FilmLayout& layout) {
   constexpr int enabled_in_movie_flags = 3;
-  const std::string header = encode_big_endian<4>(0, 0, track_id, 0, get_duration_ticks(layout.timeline)) +
-                             make_zeros(16) + make_identity_matrix() +
-                             encode_big_endian<4>(picture_width * fixed_one, picture_height * fixed_one);
+  const std::string header =
+      encode_big_endian<4>(0, 0, track_id, 0, get_duration_ticks(layout.timeline)) + make_zeros(16) +
+      make_identity_matrix() +
+      encode_big_endian<4>(layout.video.get_width() * fixed_one, layout.video.height * fixed_one);
   return make_box("trak", make_full_box("tkhd", header, enabled_in_movie_flags) + make_media(layout));
 }
 

@@ -4,10 +4,12 @@
 #include <numeric>
 #include <random>
 
+#include <boost/endian/buffers.hpp>
+
 #include "core/error.hpp"
 #include "core/hash.hpp"
 #include "sim/film/container_format.hpp"
-#include "sim/film/h264.hpp"
+#include "sim/film/video_bitstream.hpp"
 
 namespace playhead::sim {
 namespace {
@@ -18,7 +20,7 @@ constexpr int generator_version = 1;
 constexpr std::int64_t min_frame_size = 16;
 
 FilmLayout draw_layout(const ContentSpec& spec, std::mt19937_64& generator) {
-  FilmLayout layout{.file_size = spec.size_bytes};
+  FilmLayout layout{.video = spec.video, .file_size = spec.size_bytes};
   Timeline& timeline = layout.timeline;
   const auto count_frames = [&](double seconds) {
     return std::max(1L, std::lround(seconds / timeline.get_frame_time_s(1)));
@@ -133,7 +135,8 @@ void SyntheticFilm::write_headers(const KeyframeInterval& interval, std::int64_t
   for (std::int64_t index = std::max(0L, relative_offset / stride); index < end_index; ++index) {
     const std::int64_t frame_offset = get_frame_offset(interval, index);
     copy_overlap(format_->make_frame_header(layout_.timeline, interval, index), frame_offset, buffer, offset);
-    copy_overlap(make_slice_header(interval.frame_size, index), frame_offset + frame_header_size_, buffer, offset);
+    copy_overlap(make_slice_header(layout_.video.codec, interval.frame_size, index), frame_offset + frame_header_size_,
+                 buffer, offset);
   }
 }
 

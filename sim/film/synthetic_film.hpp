@@ -12,7 +12,7 @@ namespace playhead::sim {
 
 class ContainerFormat;
 
-/// A valid container of exactly `size_bytes` with one 1920x1080, 24 fps H.264 track of pseudo-random frames. Its bytes
+/// A valid container of exactly `size_bytes` with one 24 fps video track of pseudo-random frames. Its bytes
 /// are a pure function of the ContentSpec, generated on demand at any offset. All methods are thread-safe.
 class SyntheticFilm final : public SourceReader {
  public:

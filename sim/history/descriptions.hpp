@@ -29,8 +29,9 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunDescription, version, name, s
                                                 settings, part_count, reference_binary)
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UniformRange, minimum, maximum)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ContentSpec, seed, duration_s, size_bytes, container, keyframe_interval_s,
-                                   bitrate_variation, chapters_s)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(VideoSpec, codec, height, is_hdr)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ContentSpec, seed, duration_s, size_bytes, container,
+                                                keyframe_interval_s, bitrate_variation, chapters_s, video)
 
 /// The members of a `film` event.
 struct FilmDescription {

@@ -13,6 +13,7 @@ namespace {
 
 // Each list of names is in the order of its enumeration.
 constexpr std::array container_names = std::to_array<std::string_view>({"mkv", "mp4", "mp4-tail"});
+constexpr std::array codec_names = std::to_array<std::string_view>({"h264", "hevc"});
 constexpr std::array version_names = std::to_array<std::string_view>({"v1", "v2", "hybrid"});
 constexpr std::array depth_names = std::to_array<std::string_view>({"playlist", "init", "segment"});
 constexpr std::array disk_names = std::to_array<std::string_view>({"keep", "empty", "old"});
@@ -70,8 +71,25 @@ HostsSpec read_hosts(JsonNode& node) {
   return hosts;
 }
 
+VideoSpec read_video(JsonNode& node) {
+  VideoSpec video;
+  if (const auto codec = node.find_member("codec")) {
+    video.codec = codec->get_choice<VideoCodec>(codec_names);
+  }
+  node.read_optional_number("height", video.height, 720, 2160);
+  if (video.height != 720 && video.height != 1080 && video.height != 2160) {
+    node.get_member("height").reject(fmt::format("expected 720, 1080 or 2160, got {}", video.height));
+  }
+  video.is_hdr = node.read_flag("is_hdr");
+  if (video.is_hdr && video.codec != VideoCodec::hevc) {
+    node.get_member("is_hdr").reject("HDR needs the codec hevc");
+  }
+  return video;
+}
+
 ContentSpec read_content(JsonNode& node) {
-  ContentSpec content{.seed = node.get_member("seed").get_number<std::uint64_t>(0, max_seed)};
+  ContentSpec content{.seed = node.get_member("seed").get_number<std::uint64_t>(0, max_seed),
+                      .video = read_video(node)};
   node.read_optional_number("duration_s", content.duration_s, 1, 86400);
   node.read_optional_number("size_bytes", content.size_bytes, 1, 1e12);
   node.read_optional_number("bitrate_variation", content.bitrate_variation, 0, 3);

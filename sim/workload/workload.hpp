@@ -25,6 +25,16 @@ struct UniformRange {
 
 enum class Container { mkv, mp4, mp4_tail };
 
+enum class VideoCodec { h264, hevc };
+
+struct VideoSpec {
+  VideoCodec codec = VideoCodec::h264;
+  int height = 1080;
+  bool is_hdr = false;
+
+  int get_width() const { return height * 16 / 9; }
+};
+
 /// Everything that determines the bytes of a synthetic film.
 struct ContentSpec {
   std::uint64_t seed = 0;
@@ -34,6 +44,7 @@ struct ContentSpec {
   UniformRange keyframe_interval_s{2, 2};
   double bitrate_variation = 0.25;
   std::vector<double> chapters_s;
+  VideoSpec video;
 };
 
 enum class TorrentVersion { v1, v2, hybrid };

@@ -17,8 +17,10 @@ struct BackendOptions {
   std::int64_t simulated_byte_divisor = 1;
   /// How the simulated back end spends its modelled CPU time: "burn", "sleep" or "skip". Output is the same for all.
   std::string simulated_cost = "burn";
+  /// Multiplies the modelled CPU time, for a processor other than the one of encoder/cost_model.hpp.
+  double simulated_cost_factor = 1;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BackendOptions, name, simulated_byte_divisor, simulated_cost)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BackendOptions, name, simulated_byte_divisor, simulated_cost, simulated_cost_factor)
 
 using RenditionBytes = std::map<RenditionId, Bytes>;
 

@@ -1,60 +1,51 @@
 #pragma once
 
-#include <array>
+#include <span>
 
-#include "core/hash.hpp"
 #include "media/media_index.hpp"
 
 namespace playhead {
 
-/// The ratios between renditions are those of x264, scaled so that a realtime 1080p encoder takes one core.
+// The CPU time of the x264 back end, as bench/calibrate_encoder.py measures it. The planner expects it before it has
+// measured a film, and the simulated encoder spends it. docs/encoders.md has each processor's factor on it.
+// Costs are in core-seconds per film second, unless their name ends in `_s`.
+
 struct RenditionCost {
   std::string_view rendition;
-  double cpu_s_per_film_s = 0;
+  /// It includes scaling from 1080p, but no decoding.
+  double encoding_cost = 0;
   std::int64_t output_bits_per_second = 0;
 };
 
-/// A video rendition below the standard ladder counts as 360p. The cost of `source_rendition` is that of its audio.
-inline const RenditionCost& get_rendition_cost(const RenditionId& rendition) {
-  static constexpr auto costs = std::to_array<RenditionCost>({{"source", 0.03},
-                                                              {"1080p", 1.0, 5'000'000},
-                                                              {"720p", 0.55, 2'800'000},
-                                                              {"480p", 0.35, 1'400'000},
-                                                              {"360p", 0.25, 800'000}});
-  const auto* found =
-      std::ranges::find(costs, SubtitledVideo::parse_id(rendition).video.value, &RenditionCost::rendition);
-  return found == costs.end() ? costs.back() : *found;
-}
+/// A video rendition below the standard ladder counts as 360p.
+const RenditionCost& get_rendition_cost(const RenditionId& rendition);
 
-/// The core-seconds that the simulated encoder spends on one video segment. Only `parallel_s` uses several threads.
+/// Returns the cost of playing the video `rendition` of `film` with its default audio.
+double get_nominal_cost(const FilmInfo& film, const RenditionId& rendition);
+
+/// The core-seconds that the simulated encoder spends on one job.
 struct SegmentCost {
   static constexpr int thread_count = 4;
+  /// The share of a transcode, and of its pre-roll, that runs on one thread. It leaves 3.3 of four cores busy.
+  static constexpr double transcode_serial_fraction = 0.07;
 
   /// These two are not spent on the successor of the encoder's previous segment.
   double start_s = 0;
   double preroll_s = 0;
-  double serial_s = 0;
-  double parallel_s = 0;
+  double frames_s = 0;
+  /// The share of `preroll_s` and `frames_s` that runs on one thread, as all of `start_s` does.
+  double serial_fraction = 1;
 
   /// Returns the wall-clock time of start, pre-roll and encoding on `thread_count` idle cores.
-  double get_cold_duration_s() const { return start_s + preroll_s + serial_s + parallel_s / thread_count; }
+  double get_cold_duration_s() const {
+    return start_s + (preroll_s + frames_s) * (serial_fraction + (1 - serial_fraction) / thread_count);
+  }
 };
 
-/// The segment's random factor, uniform in [0.7, 1.3), is seeded by its index and its range in the source file.
-inline SegmentCost compute_segment_cost(const MediaIndex& media, const RenditionId& rendition, SegmentIndex index) {
-  constexpr double serial_fraction = 0.22;
-  const SegmentSource& source = media.segments.at(index.value);
-  const std::uint64_t random = compute_checksum(fmt::format("{} {} {}", index, source.range.begin, source.range.end));
-  const double factor = 0.7 + 0.6 * std::ldexp(static_cast<double>(random), -64);
-  const double duration_s = media.info.timeline.get_segment_duration_s(index);
-  const double encode_s = get_rendition_cost(rendition).cpu_s_per_film_s * duration_s * factor;
-  if (rendition == source_rendition) {
-    return {.serial_s = encode_s};
-  }
-  return {.start_s = 0.1,
-          .preroll_s = 0.08 * source.preroll_s,
-          .serial_s = encode_s * serial_fraction,
-          .parallel_s = encode_s * (1 - serial_fraction)};
-}
+/// `renditions` are those of FilmEncoder::encode_segment(). A video job pays for one audio track even if the film has
+/// none, as a synthetic one does not. The film stands for one of `byte_divisor` times its bit rate. The segment's
+/// random factor, uniform in [0.7, 1.3), is seeded by its index and its range in the source file.
+SegmentCost compute_segment_cost(const MediaIndex& media, std::span<const RenditionId> renditions, SegmentIndex index,
+                                 std::int64_t byte_divisor = 1);
 
 }  // namespace playhead

@@ -49,6 +49,12 @@ void declare_settings(EncoderOptions& options, Settings& settings) {
         .target = &options.backend.simulated_cost,
         .description = "How the simulated encoder spends its modelled CPU time.",
         .choices = simulated_cost_modes},
+       {.key = "encoder.simulated_cost_factor",
+        .target = &options.backend.simulated_cost_factor,
+        .description =
+            "The simulated encoder multiplies its modelled CPU time by this, to stand for another processor.",
+        .minimum = 0.01,
+        .maximum = 100},
        {.key = "encoder.simulated_byte_divisor",
         .target = &options.backend.simulated_byte_divisor,
         .description = "The simulated encoder divides its output sizes by this.",
@@ -66,6 +72,7 @@ ChildOptions make_worker_command(const EncoderOptions& options, const std::strin
   }
   return {.arguments = {options.worker_program, subcommand, "--log-level=" + get_log_level(),
                         "--encoder=" + options.backend.name, "--simulated-cost=" + options.backend.simulated_cost,
+                        fmt::format("--simulated-cost-factor={}", options.backend.simulated_cost_factor),
                         fmt::format("--simulated-byte-divisor={}", options.backend.simulated_byte_divisor)},
           .environment = environment};
 }

@@ -1,7 +1,7 @@
 #include "jobs/segment_job_queue.hpp"
 
 #include "core/track_profile.hpp"
-#include "jobs/nominal_cost.hpp"
+#include "encoder/cost_model.hpp"
 #include "planner/remux_scheduler.hpp"
 
 namespace playhead {

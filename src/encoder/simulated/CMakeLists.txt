@@ -1,1 +1,1 @@
-playhead_add_library(simulated playhead_media)
+playhead_add_library(simulated playhead_encoder)

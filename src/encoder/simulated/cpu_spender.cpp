@@ -7,6 +7,7 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include "core/cpu_time.hpp"
+#include "core/hash.hpp"
 #include "encoder/cost_model.hpp"
 
 namespace playhead {

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "core/error.hpp"
+#include "core/hash.hpp"
 #include "encoder/backend.hpp"
 #include "encoder/cost_model.hpp"
 #include "encoder/simulated/cpu_spender.hpp"
@@ -68,6 +69,7 @@ struct EncoderState {
   using Position = std::tuple<std::int64_t, RenditionId, SegmentIndex>;
 
   std::int64_t byte_divisor = 1;
+  double cost_factor = 1;
   std::unique_ptr<CpuSpender> spender;
   std::int64_t opened_film_count = 0;
   /// The film number, rendition and index of the segment that costs no start and no pre-roll.
@@ -82,10 +84,7 @@ class SimulatedFilmEncoder final : public FilmEncoder {
   RenditionBytes encode_segment(SegmentIndex index, const std::vector<RenditionId>& renditions,
                                 EncodeMonitor& monitor) override {
     RangeHasher hasher(source_, media_.segments.at(index.value).range);
-    if (media_.info.get_rendition(renditions.back()).kind == RenditionKind::video) {
-      encode_video(renditions, index, hasher, monitor);
-    }
-    hasher.read_shares(1, 1);
+    spend_segment_cost(renditions, index, hasher, monitor);
     RenditionBytes outputs;
     for (const RenditionId& id : renditions) {
       const std::uint64_t seed = compute_checksum(fmt::format("{} {}", id, index), hasher.get_digest());
@@ -114,24 +113,18 @@ class SimulatedFilmEncoder final : public FilmEncoder {
     return std::max(size / state_->byte_divisor, minimum_segment_size);
   }
 
-  void encode_video(std::span<const RenditionId> renditions, SegmentIndex index, RangeHasher& hasher,
-                    EncodeMonitor& monitor) {
+  /// Spends the cost of each frame once its share of the source has been read.
+  void spend_segment_cost(std::span<const RenditionId> renditions, SegmentIndex index, RangeHasher& hasher,
+                          EncodeMonitor& monitor) {
     const RenditionId& rendition = renditions.back();
-    SegmentCost cost = compute_segment_cost(media_, rendition, index);
-    for (const RenditionId& other : renditions.first(renditions.size() - 1)) {
-      if (media_.info.get_rendition(other).is_transcode()) {
-        const SegmentCost other_cost = compute_segment_cost(media_, other, index);
-        cost.serial_s += other_cost.serial_s;
-        cost.parallel_s += other_cost.parallel_s;
-      }
-    }
+    SegmentCost cost = compute_segment_cost(media_, renditions, index, state_->byte_divisor);
     if (std::exchange(state_->successor, std::nullopt) == std::tuple(film_number_, rendition, index)) {
       cost.start_s = cost.preroll_s = 0;
     }
-    const double total_s = cost.start_s + cost.preroll_s + cost.serial_s + cost.parallel_s;
+    const double total_s = state_->cost_factor * (cost.start_s + cost.preroll_s + cost.frames_s);
     Duration spent{};
-    const auto spend_cpu = [&](Duration cpu_time, int thread_count) {
-      for (const Duration end = spent + cpu_time; spent < end;) {
+    const auto spend_cpu = [&](double cost_s, int thread_count) {
+      for (const Duration end = spent + from_seconds(state_->cost_factor * cost_s); spent < end;) {
         monitor.report_progress(to_seconds(spent) / total_s);
         const Duration step = std::min(end - spent, cancellation_interval * thread_count);
         state_->spender->spend_cpu(step, thread_count, monitor);
@@ -142,15 +135,13 @@ class SimulatedFilmEncoder final : public FilmEncoder {
     const double frame_duration_s = media_.info.timeline.get_frame_time_s(1);
     const std::int64_t preroll_count = std::lround(media_.segments[index.value].preroll_s / frame_duration_s);
     const std::int64_t frame_count = count_frames(index);
-    spend_cpu(from_seconds(cost.start_s), 1);
+    spend_cpu(cost.start_s, 1);
     for (std::int64_t frame = 0; frame < preroll_count + frame_count; ++frame) {
       hasher.read_shares(frame + 1, preroll_count + frame_count);
-      if (frame < preroll_count) {
-        spend_cpu(from_seconds(cost.preroll_s) / preroll_count, 1);
-      } else {
-        spend_cpu(from_seconds(cost.serial_s) / frame_count, 1);
-        spend_cpu(from_seconds(cost.parallel_s) / frame_count, SegmentCost::thread_count);
-      }
+      const double frame_cost_s = frame < preroll_count ? cost.preroll_s / static_cast<double>(preroll_count)
+                                                        : cost.frames_s / static_cast<double>(frame_count);
+      spend_cpu(frame_cost_s * cost.serial_fraction, 1);
+      spend_cpu(frame_cost_s * (1 - cost.serial_fraction), SegmentCost::thread_count);
     }
     state_->successor = {film_number_, rendition, index + 1};
   }
@@ -164,8 +155,8 @@ class SimulatedFilmEncoder final : public FilmEncoder {
 class SimulatedBackend final : public Backend {
  public:
   explicit SimulatedBackend(const BackendOptions& options)
-      : state_(
-            std::make_shared<EncoderState>(options.simulated_byte_divisor, make_cpu_spender(options.simulated_cost))) {}
+      : state_(std::make_shared<EncoderState>(options.simulated_byte_divisor, options.simulated_cost_factor,
+                                              make_cpu_spender(options.simulated_cost))) {}
 
   ProfileId get_profile() const override {
     const std::string settings = fmt::format("{} {}", output_version, state_->byte_divisor);

@@ -121,6 +121,8 @@ void add_common_options(CLI::App& command, Arguments& arguments) {
   command.add_option("--encoder", backend.name, "The back end")->check(CLI::IsMember(backend_names));
   command.add_option("--simulated-cost", backend.simulated_cost, "How the simulated back end spends CPU time")
       ->check(CLI::IsMember(simulated_cost_modes));
+  command.add_option("--simulated-cost-factor", backend.simulated_cost_factor, "Multiplies the modelled CPU time")
+      ->check(CLI::PositiveNumber);
   command.add_option("--simulated-byte-divisor", backend.simulated_byte_divisor, "Divides simulated output sizes")
       ->check(CLI::PositiveNumber);
   command.add_option("--log-level", arguments.log_level, "debug, info, warning, error or off");

@@ -42,12 +42,12 @@ Task<WorkerResult> ModelWorker::run_job(WorkerJob job, std::stop_token stop) {
   std::erase_if(transcodes, [](const RenditionId& id) { return !id.value.ends_with('p'); });
   // As in the simulated encoder, the cost of audio is part of the video's.
   const bool is_audio = key.track.rendition.value.starts_with("audio") || world.separate_ranges.contains(key);
-  cpu_s_ = is_audio ? audio_cpu_s : get_rendition_cost(key.track.rendition).cpu_s_per_film_s * segment_duration_s;
+  cpu_s_ = is_audio ? audio_cpu_s : get_nominal_cost({}, key.track.rendition) * segment_duration_s;
   if (is_encoder_) {
     cpu_s_ += world.decoding_costs[key.track.film] * segment_duration_s + (is_start ? world.reposition_cpu_s : 0);
     world.begun_segments.push_back(begun);
     for (const RenditionId& other : transcodes | std::views::take(transcodes.size() - 1)) {
-      cpu_s_ += get_rendition_cost(other).cpu_s_per_film_s * segment_duration_s;
+      cpu_s_ += get_nominal_cost({}, other) * segment_duration_s;
     }
   }
   std::exception_ptr interruption;

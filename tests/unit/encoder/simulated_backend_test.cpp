@@ -34,7 +34,11 @@ struct SimulatedBackendTest : testing::Test {
   double measure_overhead_s(FilmEncoder& encoder, std::int64_t index, const RenditionId& rendition = high) {
     recorder = {};
     encoder.encode_segment(SegmentIndex(index), {rendition}, recorder);
-    return recorder.serial_s - recorder.parallel_s * 22 / 78;
+    return recorder.serial_s + recorder.parallel_s - compute_cost(index, {rendition}).frames_s;
+  }
+
+  SegmentCost compute_cost(std::int64_t index, const std::vector<RenditionId>& renditions) const {
+    return compute_segment_cost(film.media, renditions, SegmentIndex(index));
   }
 
   UniformFilm film;
@@ -73,12 +77,12 @@ TEST_F(SimulatedBackendTest, OutputIsIndependentOfReadSizesCompanionsAndEarlierS
 TEST_F(SimulatedBackendTest, OnlyASuccessorCostsNoStartAndNoPreroll) {
   const auto encoder = backend->open_film(film.media, source);
   const auto other_film = backend->open_film(film.media, source);
-  EXPECT_NEAR(measure_overhead_s(*encoder, 1), 0.1 + 2 * 0.08, 1e-6);
+  EXPECT_NEAR(measure_overhead_s(*encoder, 1), 0.02 + 2 * 0.057, 1e-6);
   EXPECT_NEAR(measure_overhead_s(*encoder, 2), 0, 1e-6);
   EXPECT_NEAR(measure_overhead_s(*encoder, 3), 0, 1e-6);
-  EXPECT_NEAR(measure_overhead_s(*encoder, 4, low), 0.1, 1e-6);
-  EXPECT_NEAR(measure_overhead_s(*other_film, 0, low), 0.1, 1e-6);
-  EXPECT_NEAR(measure_overhead_s(*encoder, 5, low), 0.1 + 2 * 0.08, 1e-6);
+  EXPECT_NEAR(measure_overhead_s(*encoder, 4, low), 0.02, 1e-6);
+  EXPECT_NEAR(measure_overhead_s(*other_film, 0, low), 0.02, 1e-6);
+  EXPECT_NEAR(measure_overhead_s(*encoder, 5, low), 0.02 + 2 * 0.057, 1e-6);
 }
 
 TEST_F(SimulatedBackendTest, DoesNoWorkForAFrameWhoseBytesAreMissing) {
@@ -90,12 +94,12 @@ TEST_F(SimulatedBackendTest, DoesNoWorkForAFrameWhoseBytesAreMissing) {
   };
   EXPECT_THAT([&] { measure_overhead_s(*backend->open_film(film.media, source), 0); },
               throws_error(ErrorCode::cancelled));
-  EXPECT_NEAR(recorder.parallel_s, compute_segment_cost(film.media, high, SegmentIndex(0)).parallel_s * 23 / 48, 1e-6);
+  EXPECT_NEAR(recorder.parallel_s, compute_cost(0, {high}).frames_s * 0.93 * 23 / 48, 1e-6);
 }
 
 TEST_F(SimulatedBackendTest, BurnsTheModelledCpuTime) {
-  const SegmentCost cost = compute_segment_cost(film.media, low, SegmentIndex(1));
-  const double expected_s = cost.start_s + cost.preroll_s + cost.serial_s + cost.parallel_s;
+  const SegmentCost cost = compute_cost(1, {low});
+  const double expected_s = cost.start_s + cost.preroll_s + cost.frames_s;
   const auto encoder = make_simulated_backend({"simulated", 1, "burn"})->open_film(film.media, source);
   const Duration initial_cpu_time = get_cpu_time(CLOCK_PROCESS_CPUTIME_ID);
   const TimePoint start_time = TimePoint::clock::now();
@@ -108,12 +112,30 @@ TEST_F(SimulatedBackendTest, BurnsTheModelledCpuTime) {
   EXPECT_GE(to_seconds(TimePoint::clock::now() - start_time), cost.get_cold_duration_s());
 }
 
+TEST_F(SimulatedBackendTest, TheCostFactorMultipliesAllCpuTime) {
+  const double expected_s =
+      measure_overhead_s(*backend->open_film(film.media, source), 1) + compute_cost(1, {high}).frames_s;
+  recorder = {};
+  make_simulated_backend({"simulated", 1, "sleep", 1.5})
+      ->open_film(film.media, source)
+      ->encode_segment(SegmentIndex(1), {high}, recorder);
+  EXPECT_NEAR(recorder.serial_s + recorder.parallel_s, 1.5 * expected_s, 1e-6);
+}
+
+TEST_F(SimulatedBackendTest, RungsShareTheirDecodingAndAudioIsNotFree) {
+  const double weighted_duration_s = compute_cost(0, {high}).frames_s / get_nominal_cost(film.media.info, high);
+  EXPECT_NEAR(compute_cost(0, {low, high}).frames_s - compute_cost(0, {high}).frames_s,
+              get_rendition_cost(low).encoding_cost * weighted_duration_s, 1e-9);
+  backend->open_film(film.media, source)->encode_segment(SegmentIndex(0), {audio}, recorder);
+  EXPECT_NEAR(recorder.serial_s, 0.016 * weighted_duration_s, 1e-6);
+}
+
 TEST(CostModel, FactorIsUniformAroundTheTable) {
   const UniformFilm film(400);
   std::vector<double> factors;
   for (SegmentIndex index; index.value < 400; ++index) {
-    const SegmentCost cost = compute_segment_cost(film.media, RenditionId("720p"), index);
-    factors.push_back((cost.serial_s + cost.parallel_s) / (2 * 0.55));
+    const SegmentCost cost = compute_segment_cost(film.media, {&high, 1}, index);
+    factors.push_back(cost.frames_s / (2 * get_nominal_cost(film.media.info, high)));
   }
   std::ranges::sort(factors);
   EXPECT_NEAR(factors.front(), 0.71, 0.01);

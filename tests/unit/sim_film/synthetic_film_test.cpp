@@ -18,6 +18,26 @@ ContentSpec make_spec(Container container) {
           .chapters_s = {0, 30}};
 }
 
+TEST(SyntheticFilm, TheIndexerFindsTheCodecTheSizeAndTheDynamicRange) {
+  for (const Container container : {Container::mkv, Container::mp4}) {
+    for (const int height : {720, 1080, 2160}) {
+      for (const VideoSpec video : {VideoSpec{VideoCodec::h264, height}, VideoSpec{VideoCodec::hevc, height},
+                                    VideoSpec{VideoCodec::hevc, height, true}}) {
+        ContentSpec spec = make_spec(container);
+        spec.video = video;
+        SyntheticFilm film(spec);
+        const FilmInfo info = build_media_index(film).info;
+        const Rendition& source = info.get_rendition(source_rendition);
+        EXPECT_THAT(source.codecs, testing::StartsWith(video.codec == VideoCodec::h264 ? "avc1" : "hvc1"));
+        EXPECT_EQ(source.height, height);
+        EXPECT_EQ(source.video_range, video.is_hdr ? VideoRange::pq : VideoRange::sdr);
+        EXPECT_EQ(info.source_pixel_count, video.get_width() * height);
+        EXPECT_EQ(info.timeline.frame_count, film.get_timeline().frame_count);
+      }
+    }
+  }
+}
+
 std::string read_bytes(SyntheticFilm& film, std::int64_t offset, std::int64_t size) {
   std::string bytes(size, '\0');
   bytes.resize(film.read(offset, bytes));
