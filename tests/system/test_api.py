@@ -78,7 +78,7 @@ def prepare_member_example(host, path, options):
     if path == "/v1/pairings/poll":
         host.call_api("POST", "/v1/pairings/approve", **options)
     if "{series_id}" in path:
-        host.call_api("POST", "/v1/films", json={"magnet": f"magnet:?xt=urn:btih:{'cd' * 20}&dn=Show.S01E01"})
+        host.call_api("POST", "/v1/films", json={"magnet": f"magnet:?xt=urn:btih:{'ce' * 20}&dn=Show.S01E01"})
         return host.call_api("GET", "/v1/titles?kind=series")["items"][0]
     return host.call_api("POST", "/v1/me/devices", **options) if "{device_id}" in path else {}
 
