@@ -1170,7 +1170,12 @@ paths:
           description: A majority of the viewing's hosts has this statement or a newer one.
           content:
             application/json:
-              schema: {type: object, additionalProperties: false, properties: {restate_token: {type: string}}}
+              schema:
+                type: object
+                additionalProperties: false
+                properties:
+                  restate_token: {type: string}
+                  should_reopen: {const: true, description: Most of the viewing's hosts are leaving the fleet.}
         default: *error
 
   /v1/viewings/{viewing_id}/seek-point:
@@ -1406,6 +1411,7 @@ components:
         retryable: {type: boolean}
         message: {type: string}
         restate_token: {type: string, description: With `restate_required`.}
+        should_reopen: {const: true, description: "With `no_quorum`, if most of the viewing's hosts have left the fleet."}
         reason: {enum: [profile_changed, partition, member_revoked, link_revoked, device_removed, stream_limit, expired, secret_retired]}
         available_renditions: {type: array, items: {type: string}, description: With `over_capacity`.}
 

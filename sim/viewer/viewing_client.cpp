@@ -146,7 +146,9 @@ void ViewingClient::handle_reply(const Reply& reply, bool is_statement) {
     return;
   }
   viewing_->restate_token = reply.body.value("restate_token", viewing_->restate_token);
-  if (reply.is_success) {
+  if (reply.body.value("should_reopen", false)) {
+    abandon_viewing(true);
+  } else if (reply.is_success) {
     viewing_->failure_count = 0;
   } else if (reply.error == "restate_required") {
     state_playhead(false);

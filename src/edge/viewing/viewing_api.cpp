@@ -251,11 +251,6 @@ Task<HttpResponse> ViewingApi::accept_statement(const ApiRequest& request) {
   const RequestBody body(request.http.body);
   const Statement statement = parse_statement(body, film->info);
   limit_statement_rate(id);
-  if (should_reopen(id)) {
-    viewings_.close_viewing(id);
-    viewings_.forward_close(id);
-    throw Error(ErrorCode::viewing_closed, "most of the viewing's hosts are leaving the fleet; open a new viewing");
-  }
   if (should_move(id)) {
     throw Error(ErrorCode::draining, "this host is stopping or slow; continue at the next of base_urls");
   }
@@ -265,9 +260,16 @@ Task<HttpResponse> ViewingApi::accept_statement(const ApiRequest& request) {
     throw Error(ErrorCode::bad_request, fmt::format("generation must be at least {} with restate_token, not {}",
                                                     first_generation, statement.generation));
   }
-  const std::string restate_token = co_await generations_.write(id, statement, echoed_token);
+  Json reply = should_reopen(id) ? Json{{"should_reopen", true}} : Json::object();
+  try {
+    if (std::string token = co_await generations_.write(id, statement, echoed_token); !token.empty()) {
+      reply["restate_token"] = std::move(token);
+    }
+  } catch (const Error& error) {
+    throw error.get_code() == ErrorCode::no_quorum ? Error(error.get_code(), error.what(), reply) : error;
+  }
   log_statement(id, statement);
-  co_return make_json_response(restate_token.empty() ? Json::object() : Json{{"restate_token", restate_token}});
+  co_return make_json_response(reply);
 }
 
 Task<HttpResponse> ViewingApi::close_viewing(const ApiRequest& request) {

@@ -251,17 +251,24 @@ TEST_F(GenerationRegisterTest, DrainEndsWhenTheViewerHasMoved) {
   EXPECT_TRUE(cluster.time.advance_until([&] { return drained.is_ready(); }, 100ms));
 }
 
-TEST_F(GenerationRegisterTest, ViewingIsClosedOnceMostOfItsHostsDrain) {
+TEST_F(GenerationRegisterTest, PlayerIsToldToReopenOnceMostOfItsHostsDrain) {
   const auto begin_drain = [this](int host) {
     cluster.run_task(host, cluster.get_host(host).cluster.begin_drain());
     cluster.time.advance(1s);
   };
+  const auto get_advice = [this] {
+    const HttpResponse response = wait_for_response(start_request(viewing.hosts[0], viewing.make_statement_request()));
+    return std::pair(get_outcome(response), parse_body(response).value("should_reopen", false));
+  };
   begin_drain(viewing.hosts[1]);
-  EXPECT_EQ(send_statement(viewing, viewing.hosts[0]), "ok");
+  EXPECT_THAT(get_advice(), testing::Pair("ok", false));
   begin_drain(viewing.hosts[2]);
-  EXPECT_EQ(send_statement(viewing, viewing.hosts[0], immediately), "viewing_closed");
+  EXPECT_THAT(get_advice(), testing::Pair("ok", true));
+  kill_host(viewing.hosts[1]);
+  kill_host(viewing.hosts[2]);
+  EXPECT_THAT(get_advice(), testing::Pair("no_quorum", true));
   viewing = open_viewing(viewing.hosts[0]);
-  EXPECT_EQ(send_statement(viewing, viewing.hosts[0]), "ok");
+  EXPECT_THAT(get_advice(), testing::Pair("ok", false));
 }
 
 TEST_F(GenerationRegisterTest, OpenWhoseClientDisconnectsAtAnyTimeLeavesNoPlayhead) {

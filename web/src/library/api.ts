@@ -124,6 +124,7 @@ export interface ErrorBody {
   retryable: boolean;
   message: string;
   restate_token?: string;
+  should_reopen?: boolean;
   available_renditions?: string[];
   /** Why the viewing was closed. */
   reason?: string;

@@ -349,11 +349,10 @@ export class Viewing {
         await sleepFor(getRetryDelayMs(roundCount - 2));
       }
       try {
-        await this.#putStatement(opened, url, STATEMENT_TIMEOUT_MS * (1 + roundCount));
-        return true;
+        return await this.#putStatement(opened, url, STATEMENT_TIMEOUT_MS * (1 + roundCount));
       } catch (cause) {
         const error = PlayheadError.from(cause);
-        if (isReplaceable(error)) {
+        if (isReplaceable(error) || error.body.should_reopen) {
           break;
         }
         if (!isTransient(error)) {
@@ -369,7 +368,8 @@ export class Viewing {
     return false;
   }
 
-  async #putStatement(opened: OpenedViewing, url: string, timeoutMs: number): Promise<void> {
+  /** Returns false if most of the viewing's hosts are leaving the fleet. */
+  async #putStatement(opened: OpenedViewing, url: string, timeoutMs: number): Promise<boolean> {
     const delayMs = (this.#statementTimesMs.shift() ?? 0) + STATEMENT_WINDOW_MS - performance.now();
     if (delayMs > 0) {
       await sleepFor(delayMs);
@@ -383,7 +383,11 @@ export class Viewing {
       restate_token: opened.restateToken,
     };
     this.#hasPlayed ||= body.state !== "waiting";
-    const reply = callApi<{ restate_token?: string }>(`${url}/playhead`, { method: "PUT", body, timeoutMs });
+    const reply = callApi<{ restate_token?: string; should_reopen?: boolean }>(`${url}/playhead`, {
+      method: "PUT",
+      body,
+      timeoutMs,
+    });
     // Browsers use HTTP/2 only with TLS.
     if (body.state === "waiting" && url.startsWith("http:")) {
       void this.#heldRequests.releaseIfLate(reply);
@@ -393,6 +397,7 @@ export class Viewing {
       opened.activeUrl = url;
       this.#abortRequests();
     }
+    return !reply.should_reopen;
   }
 
   /** The reply that ended the previous viewing may have been lost, and with it the reason. */

@@ -212,6 +212,18 @@ for (const [code, retryable] of Object.entries({ viewing_closed: false, no_quoru
   });
 }
 
+for (const [name, createReply] of Object.entries({
+  "a successful reply": () => Response.json({ should_reopen: true }),
+  "a refusal": () => createRefusal("no_quorum", { should_reopen: true }),
+})) {
+  test(`should_reopen in ${name} opens a new viewing without another statement`, async (context) => {
+    const { fleet, viewing } = await openViewing(context);
+    fleet.intercept = ({ method }) => method === "PUT" && createReply();
+    await viewing.statePlayhead();
+    assert.deepEqual([fleet.listStatements().length, fleet.viewingCount, fleet.failures], [1, 2, []]);
+  });
+}
+
 test("a new viewing says whether its predecessor has played", async (context) => {
   const { fleet, playhead, viewing } = await openViewing(context);
   playhead.state = "playing";
