@@ -77,7 +77,7 @@ def interpolate_size(references: list[Encode], psnr_db: float) -> float:
 def encode_ladder(program: str, film: mmap.mmap, rendition: str, path: Path) -> dict[str, list[int]]:
     """Write the rendition to path, and return the cuts of its timeline."""
     indexer = Worker(program, "index", film)
-    outputs = indexer.run_job(len(film))
+    outputs = indexer.run_job({"source_size": len(film), "corrections": ""})
     indexer.stop()
     cuts: dict[str, list[int]] = json.loads(outputs["index"].partition(b"\n")[0])["cuts"]
     worker = Worker(program, "encode", film, outputs["index"])

@@ -18,7 +18,7 @@ from leaving before the last:
 | Encode the segment again with the same decisions up to that fragment, and a fixed quantizer from there | Chosen |
 
 x264 and the rate controller are causal and reproducible, so the further pass has the same reference frames, and only its later packets are kept.
-The quantizer is a zone, because libavcodec passes a new rate factor only together with a frame, and the last frames are encoded in the flush. Zones
+x264 lists its zones in the first packet, so the controller gets that packet's earlier size. The quantizer is a zone, because libavcodec passes a new rate factor only together with a frame, and the last frames are encoded in the flush. Zones
 also reach 69, where x264 keeps no coefficient, which replaced the repeating of frames for white noise. A fragment is final only if it leaves 0.6 of the
 mean rate for the rest.
 

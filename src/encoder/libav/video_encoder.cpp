@@ -32,6 +32,7 @@ VideoEncoder::VideoEncoder(TranscodeTarget target, const Timeline& timeline, Seg
                  std::bind_front(&VideoEncoder::queue_frame, this)),
       controller_(frames_.size(), budget_size_),
       output_(std::move(previous_passes)) {
+  output_.packet_sizes.resize(output_.frame_count);
   tasks_.emplace_back(std::async(std::launch::async, [this] { probe_.emplace(target_.rendition, timeline_); }));
 }
 
@@ -101,12 +102,26 @@ void VideoEncoder::submit_frame(const AVFrame* frame) {
   av_opt_set_double(encoder_->priv_data, "crf", controller_.get_rate_factor(), 0);
   encode_frame(*encoder_, frame, [this, frame](Packet packet) {
     // A new rate factor reaches x264 only together with a frame.
-    controller_.record_frame(packet->size, frame != nullptr);
+    controller_.record_frame(record_packet_size(packet->size), frame != nullptr);
     if (++packet_count_ > output_.frame_count) {
       add_packet(*packet);
     }
     report_progress();
   });
+}
+
+/// Returns the size for the rate controller, which must repeat its decisions for the frames that are final. The first
+/// packet differs between passes, because x264 writes its options into it.
+int VideoEncoder::record_packet_size(int size) {
+  if (packet_count_ >= output_.frame_count) {
+    return output_.packet_sizes.emplace_back(size);
+  }
+  const int final_size = output_.packet_sizes[packet_count_];
+  if (packet_count_ > 0 && size != final_size) {
+    throw Error(ErrorCode::internal, fmt::format("a further pass encoded frame {} in {} bytes instead of {}",
+                                                 packet_count_.load(), size, final_size));
+  }
+  return final_size;
 }
 
 void VideoEncoder::add_packet(const AVPacket& packet) {

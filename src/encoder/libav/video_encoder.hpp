@@ -25,6 +25,8 @@ struct EncodedVideo {
   /// The fragments that are final, and have been reported to the monitor.
   std::string bytes;
   std::int64_t frame_count = 0;
+  /// The packet sizes that the rate controller has seen, of at least those frames.
+  std::vector<int> packet_sizes;
   /// One for each pass that ended before a fragment which would have exceeded the peak bit rate.
   std::vector<QuantizerOverride> overrides;
 };
@@ -51,6 +53,7 @@ class VideoEncoder {
   void encode_filtered_frame(Frame frame);
   void start_encoder();
   void submit_frame(const AVFrame* frame);
+  int record_packet_size(int size);
   void add_packet(const AVPacket& packet);
   int choose_override_quantizer() const;
 

@@ -59,6 +59,16 @@ TEST(FinalFragmentsTest, AFurtherPassContinuesTheReportedFragments) {
   EXPECT_EQ(barcodes[37], 37);
 }
 
+TEST(FinalFragmentsTest, AFurtherPassRepeatsTheRateControllersDecisions) {
+  const FilmWorkspace workspace;
+  // The grain keeps the controller above the base rate factor. The encoder throws if a final frame changes its size.
+  for (const int grain : {10, 14, 20}) {
+    encode_fragments(workspace.generate_film(
+        {"film.mkv", "-c:v libx264 -qp 0 -preset ultrafast -g 48 -sc_threshold 0", "-an", "24",
+         fmt::format("scale=640:360,noise=alls={}:allf=t,noise=alls=100:allf=t:enable='gte(n,40)'", grain), 2}));
+  }
+}
+
 TEST(FinalFragmentsTest, DamageReplacesNoReportedFragment) {
   const FilmWorkspace workspace;
   const std::filesystem::path path = workspace.generate_film({.duration_s = 2});
