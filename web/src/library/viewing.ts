@@ -397,7 +397,7 @@ export class Viewing {
       opened.activeUrl = url;
       this.#abortRequests();
     }
-    return !reply.should_reopen;
+    return !(await reply).should_reopen;
   }
 
   /** The reply that ended the previous viewing may have been lost, and with it the reason. */
