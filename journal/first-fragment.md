@@ -64,6 +64,9 @@ for the segment, and vary by about 10%. Then come kbit/s and luma PSNR, which ar
 - Sliced threads spent less CPU time before the first fragment, but the segment took longer (945 against 762 ms, and 622 against 584).
 - 480p and 360p keep `subme=2` and lookahead 6: their encoding is a small part of the wait.
 
+On all of mixed, `bench/ladder_quality.py` gives the price. 720p lost 0.22 dB, and its bits beyond `veryfast`'s at equal PSNR rose from 2.6 to 12.5%.
+1080p lost 0.12 dB with 8% fewer bits. 480p and 360p gained 0.1 dB at the same size.
+
 Cheaper settings only for the segments at which playback starts would have to depend on the film alone. An exact seek or a switch starts at any
 segment, so the settings apply to all.
 
