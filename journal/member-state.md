@@ -92,3 +92,16 @@ A burst of reads after a steady phase would reveal a forward seek within the cac
 
 Refusing a further stream puts a call on the path of an open, and needs to know when a link has ended, which nobody says: changing films in Kodi would be refused for 15 s. So the newest stream wins. A first rule
 counted every stream of the last 15 s, under which one that had just been abandoned would have displaced an older one that was playing. A stream counts only if it has played after the newer one began.
+
+## Listings
+
+Each host keeps an immutable index of titles, and builds it on a blocking thread. A listing first waited for a rebuild after any change of the catalogue. With 20,000 films, on four overloaded cores, a
+page after a rename took (300 requests each):
+
+| Version | p50 | p99 |
+|---|---|---|
+| A whole rebuild, with the folded titles reused | 113 ms | 194 ms |
+| The previous order reused too, and changes that the index does not show ignored | 99 ms | 175 ms |
+| Above 5,000 films, the previous index answers while a timer rebuilds it (with 2,000 members) | 21 ms | 44 ms |
+
+The guess that sorting was most of the rebuild was wrong. Ignoring other changes does nothing in this case, but spares every host a rebuild for each change of the library.

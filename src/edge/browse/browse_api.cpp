@@ -133,7 +133,10 @@ Task<HttpResponse> BrowseApi::get_member(const ApiRequest& request) {
 Task<HttpResponse> BrowseApi::get_film_progress(const ApiRequest& request) {
   const auto record = co_await fetch_requested_film(films_, request);
   const std::optional<MemberProgress> progress = co_await browser_.try_read_progress(request.claims);
-  const auto index = co_await browser_.load_index();
+  auto index = co_await browser_.load_index();
+  if (!index->is_current(record->id, record.get())) {
+    index = co_await browser_.load_current_index();
+  }
   const Film* film = index->find_film(record->id);
   Titles titles;
   if (film != nullptr) {

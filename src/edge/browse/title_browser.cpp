@@ -3,8 +3,9 @@
 namespace playhead {
 namespace {
 
-constexpr Duration first_refresh_delay = 2s;
-constexpr Duration refresh_interval = 30s;
+constexpr Duration refresh_interval = 5s;
+/// A rebuild takes about 4 ms for 1,000 films.
+constexpr std::size_t max_awaited_film_count = 5000;
 /// Long enough for a host that hangs to be suspected. A film that starts without its position would overwrite that.
 constexpr Duration progress_timeout = 2s;
 
@@ -19,6 +20,13 @@ TitleBrowser::TitleBrowser(EventLoop& loop, Catalogue& catalogue, ProgressRecord
 }
 
 Task<std::shared_ptr<const TitleIndex>> TitleBrowser::load_index() {
+  if (index_ && index_->get_films().size() > max_awaited_film_count) {
+    co_return index_;
+  }
+  co_return co_await load_current_index();
+}
+
+Task<std::shared_ptr<const TitleIndex>> TitleBrowser::load_current_index() {
   const std::int64_t required_version = catalogue_version_;
   const Subscription lock = co_await build_lock_.acquire();
   if (indexed_version_ < required_version) {
@@ -61,10 +69,10 @@ void TitleBrowser::record_change(const FilmId& film) {
   }
 }
 
-/// The first index takes the longest, so no request should have to wait for it.
 Task<> TitleBrowser::refresh_periodically() {
-  for (co_await loop_.sleep_for(first_refresh_delay);; co_await loop_.sleep_for(refresh_interval)) {
-    co_await load_index();
+  while (true) {
+    co_await loop_.sleep_for(refresh_interval);
+    co_await load_current_index();
   }
 }
 

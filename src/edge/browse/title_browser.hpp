@@ -13,6 +13,9 @@ class TitleBrowser {
   TitleBrowser(EventLoop& loop, Catalogue& catalogue, ProgressRecorder& recorder);
 
   /// The result has every change that the catalogue had at the call.
+  Task<std::shared_ptr<const TitleIndex>> load_current_index();
+  /// The same for a small catalogue. A large one may lack the changes of the last 5 s, instead of waiting for a
+  /// rebuild.
   Task<std::shared_ptr<const TitleIndex>> load_index();
   /// Throws ErrorCode::no_quorum. A token without a name has no progress.
   Task<MemberProgress> read_progress(const TokenClaims& claims);
