@@ -88,9 +88,9 @@ def is_part_of_dispatch(history: History, change: Json) -> bool:
 def is_move_for_wait(history: History, change: Json) -> bool:
     """Return whether change moves a run off a host that has throttled it, while a viewer of its rendition waits."""
     return (
-        change.get("action") == "moved"
+        (change.get("action") == "moved" or "lost_run_id" in change)
         and any(
-            event["run_id"] == change["run_id"] and event["time"] < change["time"] + CLOCK_TOLERANCE_S
+            event["run_id"] == change.get("lost_run_id", change["run_id"]) and event["time"] < change["time"] + CLOCK_TOLERANCE_S
             for event in history.records.get("run_throttled", [])
         )
         and any(

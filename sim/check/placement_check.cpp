@@ -239,7 +239,9 @@ class PlacementCheck : public Observer {
     if (cause == "close" && causes_.has_late_close(change.get_film(), change.fields.value("viewer", ""), change.time)) {
       return true;
     }
-    if (change.get("action") == "moved" && throttled_runs_.contains(change.get("run_id")) &&
+    // The stripes of a part move by its cancellation, and by the creation of other parts.
+    const bool is_move = change.get("action") == "moved" || change.fields.contains("lost_run_id");
+    if (is_move && throttled_runs_.contains(change.fields.value("lost_run_id", change.get("run_id"))) &&
         causes_.has_waiting_viewer(change.get_track())) {
       return true;
     }

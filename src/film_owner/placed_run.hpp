@@ -60,7 +60,7 @@ struct PlacedRun {
   /// The statement, dispatch or fault for which `parts` may change, and its time. It is reset once it has been acted
   /// on.
   std::optional<std::pair<PlacementCause, TimePoint>> split_cause;
-  /// The hosts that have declined a part, or failed on one.
+  /// The hosts that have declined, throttled or failed a part since the last statement.
   std::set<HostId> hosts_without_parts;
 
   /// Returns the host that is to make segment `index`, if it has one.

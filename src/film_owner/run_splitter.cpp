@@ -55,7 +55,8 @@ void RunSplitter::handle_reply(PlacedRun& placed, const HostId& host, std::int64
                      : part->cause);
   } else if (reply.costs) {
     part->is_confirmed = true;
-    part->is_throttled = std::ranges::count(reply.throttled, part->id) > 0;
+    part->is_throttled =
+        std::ranges::count(reply.throttled, part->id) + std::ranges::count(reply.partly_throttled, part->id) > 0;
   }
 }
 
@@ -84,9 +85,13 @@ void RunSplitter::cancel_lost_parts(PlacedRun& placed) {
   cause.lost_run = placed.run.id;
   // A run without a host may need the capacity of its parts.
   cancel_parts(placed, cause, own_host);
+  const SegmentIndex cursor = runs_.find_cursor(placed);
   for (const RunPart& part : std::vector(placed.parts)) {
     if (const std::optional<PlacementCause> loss = find_host_loss(film_.membership, part.host)) {
       replace_part(placed, part.host, *loss);
+    } else if (part.is_throttled && part.segments.contains(cursor) && find_wait_start(placed.run, cursor)) {
+      // The wait may be older than the throttling, and then no statement follows.
+      replace_part(placed, part.host, placed.wait_cause ? placed.wait_cause->first : placed.cause);
     }
   }
 }

@@ -73,6 +73,7 @@ void RunTable::replan_rendition(const RenditionId& rendition, std::span<const Se
       }
       if (cause.viewer) {
         placed.split_cause = {cause, film_.loop.now()};
+        placed.hosts_without_parts.clear();
       }
       if (std::exchange(placed.run, run).range != run.range) {
         log_placement_change(film_, "resized", placed, cause);

@@ -130,6 +130,30 @@ TEST_F(SplitRunTest, RunThatNoHostAdmitsWholeIsAdmittedInParts) {
   EXPECT_THAT(list_encoder_hosts(60s), SizeIs(testing::Ge(2)));
 }
 
+TEST_F(SplitRunTest, ViewerIsNotStarvedByAThrottledPart) {
+  start_hosts(2);
+  const int helper = 1 - find_owner();
+  const ModelViewer& viewer = open_viewing(find_owner(), 0, "1080p");
+  advance_time(100ms);
+  // The helper's part makes no progress, and is reported as throttled only after the viewer has begun to wait for it.
+  bool is_throttled = false;
+  cluster.get_host(helper).rpc->register_method(set_runs_method, [&](const RunAssignments& assignments, const RpcContext&) {
+    AssignmentReply reply{.costs = EncodingCosts{.core_count = 4}};
+    for (const playhead::Run& run : assignments.plan.runs) {
+      if (is_throttled) {
+        reply.throttled.push_back(run.id);
+      }
+    }
+    return reply;
+  });
+  advance_time(40s);
+  ASSERT_EQ(viewer.get_state(), PlaybackState::waiting);
+  const double position_s = viewer.get_position_s();
+  is_throttled = true;
+  advance_time(10s);
+  EXPECT_GT(viewer.get_position_s(), position_s);
+}
+
 /// The parameter selects the run's own host or that of its part.
 class SplitRunFaultTest : public SplitRunTest, public testing::WithParamInterface<int> {};
 
