@@ -43,6 +43,8 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [What a host can encode](capacity.md)
 - [Admission and turns under overload](overload.md)
 - [A fair share of the encoders](fair-share.md)
+- [Splitting a run over hosts](split-runs.md)
+- [Preparing with one decode, and while idle](idle-preparation.md)
 - [One queue for all segment jobs](job-queue.md)
 - [Worker processes](worker-processes.md)
 - [Encoding ahead of verification](unverified-reads.md)

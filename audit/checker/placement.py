@@ -90,7 +90,8 @@ def is_move_for_wait(history: History, change: Json) -> bool:
     return (
         (change.get("action") == "moved" or "lost_run_id" in change)
         and any(
-            event["run_id"] == change.get("lost_run_id", change["run_id"]) and event["time"] < change["time"] + CLOCK_TOLERANCE_S
+            event["run_id"] == change.get("lost_run_id", change["run_id"])
+            and event["time"] < change["time"] + CLOCK_TOLERANCE_S
             for event in history.records.get("run_throttled", [])
         )
         and any(

@@ -350,8 +350,12 @@ std::vector<RenditionId> RunAdmitter::list_available_renditions(const PlacedRun&
   const SegmentIndex cursor = runs_.find_cursor(placed);
   const RunLoad requested = admission_.estimate_load(placed.run);
   const auto can_admit = [&](const RenditionId& rendition) {
-    const RunLoad load{admission_.estimate_cost(rendition) * requested.rate, requested.is_established, requested.rate,
-                       requested.member};
+    const RunLoad load{admission_.estimate_cost(rendition) * requested.rate,
+                       requested.is_established,
+                       requested.rate,
+                       requested.member,
+                       1,
+                       rendition == lowest_rung};
     return needs_encoder(rendition) ? admission_.can_keep_up(rendition, load.rate) && selector->can_admit(load)
                                     : has_profile_host(film_.membership, film_.record->profile);
   };

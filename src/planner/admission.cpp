@@ -21,6 +21,8 @@ constexpr double excess_duration_s = 30;
 constexpr double minimum_run_core_count = 0.25;
 /// The lowest rendition may use every reserve, so that a viewer who accepts it is refused last.
 constexpr double cheap_run_core_count = 0.3;
+/// Decoding can make the lowest rung cost more than that. Beyond this, it would take the whole reserve.
+constexpr double cheap_lowest_rung_core_count = 1;
 /// Covers the transmission of a run that has just become due.
 constexpr Duration horizon_margin = 1s;
 /// The rest of a swarm's estimated throughput is for seeks, churn and the error of the estimate.
@@ -29,6 +31,10 @@ constexpr double swarm_utilization = 0.7;
 constexpr double established_swarm_utilization = 0.8;
 /// So few streams are no reason to refuse a viewer who is watching, however slow the swarm is at the moment.
 constexpr double max_unchecked_stream_count = 3;
+
+bool is_cheap(const RunLoad& run) {
+  return run.core_count <= (run.is_lowest_rung && run.rate <= 1 ? cheap_lowest_rung_core_count : cheap_run_core_count);
+}
 
 bool is_due(TimePoint horizon, const SegmentDemand& demand) {
   return demand.urgency == Urgency::waiting ||
@@ -49,7 +55,7 @@ bool drop_fast_demands(Run& run, TimePoint horizon) {
 }
 
 RunLoad estimate_run_load(const Run& run, double cost, TimePoint horizon) {
-  RunLoad load{.rate = 0, .share = run.share};
+  RunLoad load{.rate = 0, .share = run.share, .is_lowest_rung = run.rendition == lowest_rung};
   const bool is_speculative = !has_deadline(run, horizon);
   for (const SegmentDemand& demand : run.demands) {
     if (is_speculative ? demand.urgency != Urgency::speculative : !is_due(horizon, demand)) {
@@ -83,7 +89,7 @@ bool HostLoad::can_admit(const RunLoad& run) const {
     const double available = get_available_core_count();
     return utilization * available - std::max(margin * available - buffered_cpu_s / excess_duration_s, 0.0);
   };
-  if (run.core_count <= cheap_run_core_count) {
+  if (is_cheap(run)) {
     return has_room(run, get_limit(1, cheap_empty_buffer_margin));
   }
   return run.is_established ? has_room(run, get_limit(established_utilization, empty_buffer_margin))
@@ -128,7 +134,7 @@ bool can_pool_admit(const std::map<HostId, HostLoad>& pool, const RunLoad& run) 
     spare_core_count += pool_new_viewing_utilization * load.get_available_core_count() - load.committed_core_count;
     free_slot_count += load.slot_count - load.run_count;
   }
-  return run.is_established || run.core_count <= cheap_run_core_count || pool.size() == 1 || free_slot_count > 0 ||
+  return run.is_established || is_cheap(run) || pool.size() == 1 || free_slot_count > 0 ||
          run.core_count <= spare_core_count;
 }
 

@@ -24,8 +24,13 @@ struct RunLoad {
   AccountId member;
   /// As in Run.
   double share = 1;
+  bool is_lowest_rung = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunLoad, core_count, is_established, rate, member, share)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RunLoad, core_count, is_established, rate, member, share,
+                                                is_lowest_rung)
+
+/// Every film's ladder ends with this rendition.
+inline const RenditionId lowest_rung("360p");
 
 /// Returns whether a viewer waits for `run`, or reaches it by `horizon`.
 bool has_deadline(const Run& run, TimePoint horizon);

@@ -1,5 +1,5 @@
+#include "coordination/protocol.hpp"
 #include "coordination_test.hpp"
-#include "core/metrics.hpp"
 
 namespace playhead {
 namespace {
@@ -137,15 +137,16 @@ TEST_F(SplitRunTest, ViewerIsNotStarvedByAThrottledPart) {
   advance_time(100ms);
   // The helper's part makes no progress, and is reported as throttled only after the viewer has begun to wait for it.
   bool is_throttled = false;
-  cluster.get_host(helper).rpc->register_method(set_runs_method, [&](const RunAssignments& assignments, const RpcContext&) {
-    AssignmentReply reply{.costs = EncodingCosts{.core_count = 4}};
-    for (const playhead::Run& run : assignments.plan.runs) {
-      if (is_throttled) {
-        reply.throttled.push_back(run.id);
-      }
-    }
-    return reply;
-  });
+  cluster.get_host(helper).rpc->register_method(set_runs_method,
+                                                [&](const RunAssignments& assignments, const RpcContext&) {
+                                                  AssignmentReply reply{.costs = EncodingCosts{.core_count = 4}};
+                                                  for (const playhead::Run& run : assignments.plan.runs) {
+                                                    if (is_throttled) {
+                                                      reply.throttled.push_back(run.id);
+                                                    }
+                                                  }
+                                                  return reply;
+                                                });
   advance_time(40s);
   ASSERT_EQ(viewer.get_state(), PlaybackState::waiting);
   const double position_s = viewer.get_position_s();

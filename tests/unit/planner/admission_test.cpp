@@ -86,5 +86,17 @@ TEST(AdmissionTest, IdleHostAdmitsARunBeyondItsCores) {
   EXPECT_TRUE((HostLoad{.core_count = 1, .slot_count = 1}.can_admit({.core_count = 2})));
 }
 
+TEST(LowestRungTest, MayUseTheReserveAlsoIfItsSourceIsCostlyToDecode) {
+  HostLoad host{.core_count = 4, .slot_count = 3};
+  host.add_run({3}, false);
+  const auto can_admit = [&](const char* rendition, double cost) {
+    const playhead::Run run{.rendition = RenditionId(rendition), .demands = {{.urgency = Urgency::waiting}}};
+    return host.can_admit(estimate_run_load(run, cost, TimePoint()));
+  };
+  EXPECT_TRUE(can_admit("360p", 0.48));
+  EXPECT_FALSE(can_admit("480p", 0.48));
+  EXPECT_FALSE(can_admit("360p", 0.7));
+}
+
 }  // namespace
 }  // namespace playhead
