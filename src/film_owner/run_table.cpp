@@ -57,27 +57,9 @@ void RunTable::replan_rendition(const RenditionId& rendition, std::span<const Se
       const std::optional<HostId> host = kept.mapped().status.find_host();
       const RunStatus status = host ? admit_run({}, HostChoice{*host}) : RunStatus();
       log_placement_change(film_, "created", planned.emplace_back(std::move(run), cause, status), cause);
+      planned.back().split_cause = {cause, film_.loop.now()};
     } else {
-      PlacedRun& placed = planned.emplace_back(std::move(kept.mapped()));
-      const SegmentIndex cursor = find_cursor(placed);
-      const auto is_due = [&](const Run& version) {
-        const std::optional<Priority> priority = find_priority(version.demands, cursor, film_.get_encoding_horizon());
-        return priority && priority->urgency != Urgency::speculative;
-      };
-      if (find_highest_rate(run) > find_highest_rate(placed.run) || (is_due(run) && !is_due(placed.run))) {
-        placed.rate_cause = {cause, film_.loop.now()};
-      }
-      if (count_waits(run, cursor) > count_waits(placed.run, cursor)) {
-        placed.wait_cause = {cause, film_.loop.now()};
-        placed.status = reconsider_run(std::move(placed.status));
-      }
-      if (cause.viewer) {
-        placed.split_cause = {cause, film_.loop.now()};
-        placed.hosts_without_parts.clear();
-      }
-      if (std::exchange(placed.run, run).range != run.range) {
-        log_placement_change(film_, "resized", placed, cause);
-      }
+      update_run(planned.emplace_back(std::move(kept.mapped())), run, cause);
     }
   }
   runs_.insert(runs_.erase(replaced.begin(), replaced.end()), std::move_iterator(planned.begin()),
@@ -89,6 +71,28 @@ void RunTable::replan_rendition(const RenditionId& rendition, std::span<const Se
   }
   for (const Run& run : previous_runs) {
     runs_with_losses_.erase(run.id);
+  }
+}
+
+void RunTable::update_run(PlacedRun& placed, const Run& run, const PlacementCause& cause) const {
+  const SegmentIndex cursor = find_cursor(placed);
+  const auto is_due = [&](const Run& version) {
+    const std::optional<Priority> priority = find_priority(version.demands, cursor, film_.get_encoding_horizon());
+    return priority && priority->urgency != Urgency::speculative;
+  };
+  if (find_highest_rate(run) > find_highest_rate(placed.run) || (is_due(run) && !is_due(placed.run))) {
+    placed.rate_cause = {cause, film_.loop.now()};
+  }
+  if (count_waits(run, cursor) > count_waits(placed.run, cursor)) {
+    placed.wait_cause = {cause, film_.loop.now()};
+    placed.status = reconsider_run(std::move(placed.status));
+  }
+  if (cause.viewer) {
+    placed.split_cause = {cause, film_.loop.now()};
+    placed.hosts_without_parts.clear();
+  }
+  if (std::exchange(placed.run, run).range != run.range) {
+    log_placement_change(film_, "resized", placed, cause);
   }
 }
 

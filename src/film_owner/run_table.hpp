@@ -47,6 +47,9 @@ class RunTable {
   RunId make_run_id();
 
  private:
+  /// Gives `placed` the range and the demands of `run`, and records what `cause` allows it to change.
+  void update_run(PlacedRun& placed, const Run& run, const PlacementCause& cause) const;
+
   const FilmContext& film_;
   const SavedSegments& saved_;
   std::vector<PlacedRun> runs_;

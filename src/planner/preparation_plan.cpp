@@ -33,6 +33,7 @@ PreparedRanges plan_preparation(const PreparationTask& task,
 std::vector<SegmentRange> divide_preparation(SegmentIndex end, std::int64_t host_count) {
   const std::int64_t count = std::clamp(std::min(host_count, end.value / minimum_range_size), 1L, maximum_range_count);
   std::vector<SegmentRange> ranges;
+  ranges.reserve(count);
   for (std::int64_t index = 0; index < count; ++index) {
     ranges.push_back({SegmentIndex(end.value * index / count), SegmentIndex(end.value * (index + 1) / count)});
   }

@@ -28,9 +28,10 @@ class IdlePreparationTest : public CoordinationTest {
     cluster.run_task(0, catalogue.update_film(record, {}));
     for (auto& [number, host] : cluster.hosts) {
       SpareSpace& space = spaces_.emplace_back(host.loop, *host.rpc, host.cluster.get_host_directory(), host.storage);
-      const std::vector<FilmId> owned_films(number == find_owner() ? 1 : 0, record.id);
+      const std::size_t owned_count = number == find_owner() ? 1 : 0;
       get_host(number).coordination.start_idle_preparation(
-          {[owned_films] { return owned_films; }, std::bind_front(&SpareSpace::can_store, &space), false});
+          {[owned_count] { return std::vector(owned_count, FilmId("film")); },
+           std::bind_front(&SpareSpace::can_store, &space), false});
     }
   }
 
