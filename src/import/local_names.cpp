@@ -55,6 +55,8 @@ struct NumberedTitle {
   int episode = 0;
   /// The number could be that of a film, as in "12 Angry Men".
   bool is_bare = false;
+  /// It has the form "1x02", as does the title of the film "10x10 (2018)".
+  bool is_cross_form = false;
   std::string rest;
 };
 
@@ -67,7 +69,7 @@ std::optional<NumberedTitle> parse_numbered_title(const std::string& title) {
   }
   const auto& season = match[2].matched ? match[2] : match[3];
   return NumberedTitle{season.matched ? std::optional(std::stoi(season)) : std::nullopt, std::stoi(match[4]),
-                       !match[1].matched, match[5]};
+                       !match[1].matched, match[3].matched, match[5]};
 }
 
 std::string format_episode(const std::string& directory_title, NumberedTitle title) {
@@ -110,9 +112,12 @@ std::vector<LocalName> name_local_films(const ReleaseFiles& films) {
     const std::optional<int> season = find_season(path.parent_path());
     const FilmMetadata own = parse_title_metadata(titles[index]);
     std::optional<NumberedTitle> numbered = parse_numbered_title(titles[index]);
+    const bool is_film_title =
+        numbered &&
+        (numbered->is_bare ? !is_sequence || own.year != 0 : numbered->is_cross_form && !is_sequence && own.year != 0);
     if (own.is_episode()) {
       result.is_episode = true;
-    } else if (numbered && !home_name.empty() && (season || !numbered->is_bare || (is_sequence && own.year == 0))) {
+    } else if (numbered && !home_name.empty() && (season || !is_film_title)) {
       numbered->season = numbered->season ? numbered->season : season;
       result.name = format_episode(clean_name(home_name), *numbered);
       result.is_episode = true;

@@ -120,6 +120,12 @@ std::string clean_release_name(std::string_view name) {
   if (const bool is_release_name = title != words || words != name; is_release_name && !find_episode_number(name)) {
     title = std::regex_replace(title, year_pattern, "$1 ($2)");
   }
+  // If only a year remains, the leading tag is the title, as in "[REC] (2007)".
+  static const std::regex only_year_pattern(R"(\((19|20)\d\d\))");
+  if (name.starts_with('[') && name.find(title) != std::string_view::npos &&
+      std::regex_match(title, only_year_pattern)) {
+    title = fmt::format("{} {}", name.substr(0, name.find(']') + 1), title);
+  }
   return make_label(title.empty() ? std::string(name) : std::regex_replace(title, spaces_pattern, " "),
                     maximum_label_size);
 }

@@ -52,6 +52,18 @@ TEST(UploadPlanTest, ATitleMayLookLikeAnExtraOrAnEpisode) {
   EXPECT_EQ(plan_paths({"/m/A.mkv", "/m/sample.mkv!", "/m/video.bin"}, Selection::named).size(), 3);
 }
 
+TEST(UploadPlanTest, ATitleWithAYearMayBeginLikeASeasonAndEpisode) {
+  EXPECT_EQ(plan_paths({"/10x10 (2018)/10x10 (2018).mkv", "/m/4x4.2019.720p.mkv", "/m/Alien.mkv",
+                        "/A/1x01 One (2018).mkv", "/A/1x02 Two (2018).mkv", "/B/S01E02 (2018).mkv", "/C/1x02.mkv"}),
+            (Films{{"10x10 (2018)", {"10x10 (2018).mkv"}},
+                   {"4x4.2019.720p", {"4x4.2019.720p.mkv"}},
+                   {"Alien", {"Alien.mkv"}},
+                   {"A S01E01 One (2018)", {"1x01 One (2018).mkv"}},
+                   {"A S01E02 Two (2018)", {"1x02 Two (2018).mkv"}},
+                   {"B S01E02 (2018)", {"S01E02 (2018).mkv"}},
+                   {"C S01E02", {"1x02.mkv"}}}));
+}
+
 TEST(UploadPlanTest, NumberedFilesAreTheEpisodesOfTheirDirectory) {
   EXPECT_EQ(plan_paths({"/Show {tvdb-7}/Season 2/01 - One.mkv", "/Show {tvdb-7}/tvshow.nfo",
                         "/Show {tvdb-7}/poster.jpg", "/Anime/1.mkv", "/Anime/2.mkv", "/Anime/Subs/Episode 2.srt"}),

@@ -19,6 +19,8 @@ TEST(ReleaseNameTest, TechnicalTermsAreRemoved) {
                                     {"A Film of Some Kind.BluRay", "A Film of Some Kind"},
                                     {"Live at the Hall 12.05.2019", "Live at the Hall 12.05.2019"},
                                     {"a\xFFz", "a\uFFFDz"},
+                                    {"[REC] (2007) [1080p]", "[REC] (2007)"},
+                                    {"[Group] 1917 [1080p]", "1917"},
                                     {"[1080p]", "[1080p]"}}) {
     EXPECT_EQ(clean_release_name(name), title);
   }
