@@ -54,7 +54,7 @@ const std::string& require_member_name(const TokenClaims& claims) {
 void require_device_manager(const TokenClaims& claims) {
   require_member_name(claims);
   if (claims.film || !claims.device.empty()) {
-    throw Error(ErrorCode::forbidden, "a paired device, or a token for one film, cannot add or remove other devices");
+    throw Error(ErrorCode::forbidden, "a paired device, or a token for one film, cannot manage other devices");
   }
 }
 
