@@ -93,7 +93,9 @@ def finish_command(command: Process, expected_code: int = 0) -> tuple[float, int
         with suppress(OSError, IndexError, psutil.Error):
             usage = get_cpu_s(command), get_peak_rss_mb(command)
         time.sleep(0.02)
-    assert command.wait_for_exit() == expected_code, command.read_log()[-2000:]
+    assert command.wait_for_exit() == expected_code, [
+        line for line in command.read_log().splitlines() if not line.startswith(("added", "copied", "restored"))
+    ][-10:]
     return usage
 
 

@@ -197,7 +197,7 @@ Task<UploadState> UploadService::resume_upload(std::shared_ptr<const FilmSummary
   layouts_.erase_if([&](const CopyKey& key) { return key.film == id && film->upload_digest.empty(); });
   const std::shared_ptr<const FilmLayout> layout = co_await load_layout(film);
   const UploadDemand demand = co_await transfer_.fetch_demand(film);
-  if (demand.status.is_at_risk && demand.status.lacks_space()) {
+  if (demand.status.is_at_risk && demand.status.lacks_space() && !demand.is_deferred) {
     const bool lacks_hosts = demand.status.reason.ends_with("reachable");
     throw Error(lacks_hosts ? ErrorCode::no_quorum : ErrorCode::disk_full, demand.status.reason);
   }

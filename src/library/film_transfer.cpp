@@ -76,7 +76,7 @@ Task<UploadDemand> FilmTransfer::describe_demand(CopyKey copy) {
   // This waits for the checks that are due.
   co_await keeper_.get_statuses({copy.film});
   const std::shared_ptr<LibraryFilm> film = open_upload(copy);
-  UploadDemand demand{film->status.value_or(SourceStatus())};
+  UploadDemand demand{film->status.value_or(SourceStatus()), {}, film->is_deferred()};
   for (const HostId& target : film->targets) {
     for (const SourceFile& file : film->list_download_files()) {
       const SegmentSet stored =

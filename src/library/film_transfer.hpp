@@ -9,8 +9,10 @@ struct UploadDemand {
   SourceStatus status;
   /// By SourceFile::get_name(), the chunks that a host lacks which has space for the film. Empty while none has.
   CopyChunks missing_chunks;
+  /// The film has no space yet only because other films choose theirs first.
+  bool is_deferred = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadDemand, status, missing_chunks)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UploadDemand, status, missing_chunks, is_deferred)
 
 /// Moves a film's files between any host and the library, for uploads and backups. All of it is background traffic,
 /// and none of it passes through a cache. Its only state is the library's, so a transfer resumes at any host.

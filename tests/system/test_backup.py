@@ -97,6 +97,14 @@ def test_a_restore_rebuilds_a_fleet_that_has_lost_its_hosts_etcd_and_swarms(envi
     assert "0.0 MB copied" in get_output(run_on_host(host, "backup", backup))
 
 
+def test_a_restore_waits_for_a_placement_among_nearly_full_hosts(environment, host, synthetic_film, tmp_path):
+    add_file(host, synthetic_film.path)
+    get_output(run_on_host(host, "backup", tmp_path / "backup"))
+    # The owner defers such a repair for longer than the command waits for a library that is full.
+    cluster = environment.start_cluster(3, {"store.quota_bytes": 100_000_000})
+    assert get_output(run_on_host(cluster.hosts[0], "restore", tmp_path / "backup")).startswith("1 films are kept")
+
+
 def test_an_interrupted_backup_leaves_the_previous_one_intact(environment, host, film, synthetic_film, tmp_path):
     backup, film_id = tmp_path / "backup", add_file(host, film.path)
     get_output(run_on_host(host, "backup", backup))
