@@ -7,6 +7,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 
 - [The catalogue as one join](catalogue-join.md)
 - [The source store and the trash](source-store.md)
+- [Uploads and backups](uploads.md)
 - [A library beside the cache](library-and-cache.md)
 - [Keeping the source in the fleet](source-replicas.md)
 - [Where stored data is deleted](deletions.md)
