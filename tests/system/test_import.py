@@ -174,10 +174,10 @@ def test_a_relative_path_may_look_like_a_list_or_a_command(host, video, tmp_path
 
 
 def test_the_hook_adds_what_radarr_and_sonarr_import(host, video, tmp_path):
-    write_tree(tmp_path, {"a/a.mkv": vary_film(video, 1), "b/b.mkv": vary_film(video, 2)})
+    write_tree(tmp_path, {"a/a - 04.mkv": vary_film(video, 1), "b/b.mkv": vary_film(video, 2)})
     variables = {"PLAYHEAD_SERVER": host.url, "PLAYHEAD_TOKEN": host.make_token("admin")}
     variables["PATH"] = f"{get_binary('playhead').parent}:{os.environ['PATH']}"
-    movie = {"moviefile_path": tmp_path / "a/a.mkv", "movie_title": "-$(x) 'A'", "movie_year": "1949"}
+    movie = {"moviefile_path": tmp_path / "a/a - 04.mkv", "movie_title": "-$(x) 'A'", "movie_year": "1949"}
     movie |= {"movie_imdbid": "", "movie_tmdbid": "1092"}
     episode = {"episodefile_path": tmp_path / "b/b.mkv", "series_title": "Show", "series_tvdbid": "7"}
     episode |= {"episodefile_seasonnumber": "0", "episodefile_episodenumbers": "3,4"}
@@ -189,6 +189,7 @@ def test_the_hook_adds_what_radarr_and_sonarr_import(host, video, tmp_path):
     films = list_films(host)
 
     assert (films["-$(x) 'A' (1949)"]["year"], films["-$(x) 'A' (1949)"]["external_ids"]) == (1949, {"tmdb": "1092"})
+    assert not any(films["-$(x) 'A' (1949)"].get(name) for name in ("series", "season", "episode"))
     assert [films["b"][name] for name in ("series", "season", "episode")] == ["Show", 0, 3]
 
 
