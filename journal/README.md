@@ -22,6 +22,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 
 - [Membership and the catalogue through relays](membership-and-catalogue.md)
 - [What the hosts assume about etcd](etcd-client.md)
+- [The control plane of 3,000 hosts and 20,000 films](control-plane-scale.md)
 - [Sites and racks](failure-domains.md)
 - [Slow hosts](slow-hosts.md)
 - [Retry storms](retry-storms.md)

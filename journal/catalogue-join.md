@@ -178,7 +178,8 @@ virtual time.
 | `src/migration`; 190 of it is the export, which was in the catalogue | | 590 |
 
 The estimate had been 900 lines fewer in all. The ordering rules did go, but the estimate left out the trash's commands, the
-import, the fleet id, and the write path of the rolling upgrade. The whole is about 800 lines larger.
+import, the fleet id, and the write path of the rolling upgrade. The whole is about 800 lines larger. With the later fixes and the films' summaries, the same
+files have 5,400 lines against 4,531. Each remaining special case has a test of an operator's history, and we found none to delete.
 
 ## Promises and cases that changed
 
