@@ -4,7 +4,8 @@
 
 rate compares one large file with `cp` and `sync` to two copies. viewers times seeks with and without uploads. tree
 imports 1,000 files and a large film through a kill -9 of the command and of a host, and restores them on a new fleet.
-Each host, the command and the viewers get their own cores if there are 20. Run `scripts/install-packages real-swarm` first.
+Each host, the command and the viewers get their own cores if there are 20.
+Run `scripts/install-packages real-swarm` first.
 """
 
 import argparse
