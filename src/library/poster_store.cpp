@@ -54,7 +54,7 @@ PosterStore::PosterStore(const LibraryContext& context, StateFiles files)
     : context_(context), files_(std::move(files)) {
   const auto register_handler = [this](auto method, auto handler) {
     context_.rpc.register_method(
-        method, [this, handler](auto request, const RpcContext&) { return (this->*handler)(std::move(request)); });
+        method, [this, handler](const auto& request, const RpcContext&) { return (this->*handler)(request); });
   };
   register_handler(read_method, &PosterStore::read_file);
   register_handler(has_method, &PosterStore::has_file);

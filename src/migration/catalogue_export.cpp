@@ -159,10 +159,22 @@ Task<Json> export_catalogue_page(Catalogue& catalogue, FilmId after, bool skips_
   co_return Json{{"entries", entries}, {"next", next}, {"failures", failures}};
 }
 
+bool is_abandoned_upload(const FilmEntry& entry) {
+  return entry.find_current_addition() == nullptr && entry.find_restorable_addition() != nullptr &&
+         std::ranges::all_of(std::views::values(entry.additions), [](const Addition& addition) {
+           const FilmRecord record = derive_record({}, addition);
+           return record.is_new() && !record.upload_digest.empty();
+         });
+}
+
 Task<Json> restore_catalogue_entry(Catalogue& catalogue, Json entry) {
   const ExportedFilm exported = parse_exported_film(entry);
   const bool is_written = co_await catalogue.restore_film(
       exported.film, *exported.entry, exported.record ? std::optional(exported.get_torrent()) : std::nullopt);
+  if (const auto current = catalogue.find_entry(exported.film);
+      exported.record && exported.record->was_kept && current && is_abandoned_upload(*current)) {
+    co_await catalogue.undelete_film(exported.film, exported.get_torrent());
+  }
   co_return Json{{"film_id", exported.film},
                  {"restored", is_written},
                  {"is_removed", exported.record && !catalogue.find_film(exported.film)}};

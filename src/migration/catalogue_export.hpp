@@ -16,4 +16,8 @@ Task<Json> export_catalogue_page(Catalogue& catalogue, FilmId after, bool skips_
 /// ErrorCode::bad_request.
 Task<Json> restore_catalogue_entry(Catalogue& catalogue, Json entry);
 
+/// Returns whether the film is removed, and has only ever been an upload that did not finish. `playhead add` removes
+/// those, so that is no operator's decision against the film.
+bool is_abandoned_upload(const FilmEntry& entry);
+
 }  // namespace playhead

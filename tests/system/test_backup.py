@@ -105,6 +105,56 @@ def test_a_restore_waits_for_a_placement_among_nearly_full_hosts(environment, ho
     assert get_output(run_on_host(cluster.hosts[0], "restore", tmp_path / "backup")).startswith("1 films are kept")
 
 
+def test_a_backup_of_a_rebuilt_fleet_keeps_removed_devices_and_progress(environment, host, film, tmp_path):
+    backup, film_id, token = (
+        tmp_path / "backup",
+        add_file(host, film.path),
+        host.make_token("viewer", "--member", "ada"),
+    )
+    call_as_member(host, token, "PUT", f"/v1/me/films/{film_id}", json={"position_s": 12})
+    device = call_as_member(host, token, "POST", "/v1/me/devices", json={})
+    call_as_member(host, token, "DELETE", f"/v1/me/devices/{device['device_id']}")
+    get_output(run_on_host(host, "backup", backup))
+    rebuilt = environment.start_host()
+    add_file(rebuilt, film.path)
+    call_as_member(rebuilt, token, "POST", "/v1/me/devices", json={})
+    get_output(run_on_host(rebuilt, "backup", backup))
+
+    get_output(run_on_host(rebuilt, "restore", backup))
+
+    assert rebuilt.call_api("GET", "/v1/revocation-state") == host.call_api("GET", "/v1/revocation-state")
+    assert call_as_member(rebuilt, token, "GET", f"/v1/me/films/{film_id}")["position_s"] == 12
+
+
+def test_damaged_lists_stop_neither_a_restore_nor_the_next_backup(environment, host, film, tmp_path):
+    backup, film_id = tmp_path / "backup", add_file(host, film.path)
+    get_output(run_on_host(host, "backup", backup))
+    for name in ("members", "revocations", "catalogue"):
+        (backup / f"{name}.jsonl").write_text("{damaged\n{}\n" + (backup / f"{name}.jsonl").read_text())
+    other_host = environment.start_host()
+    assert run_on_host(other_host, "restore", backup).returncode == 1
+    wait_for_state(other_host, film_id, "kept")
+
+    (backup / f"manifests/{film_id}.json").write_text("{")
+    assert run_on_host(host, "backup", backup).returncode == 1
+    assert "0.0 MB copied" in get_output(run_on_host(host, "backup", backup))
+    check_sums(backup)
+
+
+def test_an_abandoned_upload_does_not_count_as_a_removal(environment, host, synthetic_film, tmp_path):
+    backup, film_id = tmp_path / "backup", add_file(host, synthetic_film.path)
+    get_output(run_on_host(host, "backup", backup))
+    small_host = environment.start_host({"store.quota_bytes": 20_000_000})
+    assert "does not fit" in run_on_host(small_host, "add", synthetic_film.path).stderr
+    assert "playhead restore" in run_on_host(small_host, "backup", backup).stderr
+    small_host.config["store.quota_bytes"] = None
+    small_host.restart()
+
+    get_output(run_on_host(small_host, "restore", backup))
+
+    assert read_film_files(small_host, film_id) == {"synthetic.mkv": synthetic_film.path.read_bytes()}
+
+
 def test_an_interrupted_backup_leaves_the_previous_one_intact(environment, host, film, synthetic_film, tmp_path):
     backup, film_id = tmp_path / "backup", add_file(host, film.path)
     get_output(run_on_host(host, "backup", backup))

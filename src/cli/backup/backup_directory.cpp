@@ -134,8 +134,7 @@ BackupManifest BackupDirectory::read_manifest(const std::string& film) const {
   try {
     return fs::exists(path) ? Json::parse(read_file(path)).get<BackupManifest>() : BackupManifest();
   } catch (const Json::exception& exception) {
-    throw Error(ErrorCode::source_damaged,
-                fmt::format("{} is damaged; delete it and back up again ({})", path.string(), exception.what()));
+    throw Error(ErrorCode::source_damaged, fmt::format("{} is damaged ({})", path.string(), exception.what()));
   }
 }
 
@@ -146,7 +145,13 @@ void BackupDirectory::write_manifest(const std::string& film, const BackupManife
 void BackupDirectory::write_checksum_list() const {
   std::string lines;
   for (const std::string& name : list_file_names(path_ / manifest_directory_name)) {
-    const BackupManifest manifest = name.ends_with(".json") ? read_manifest(fs::path(name).stem()) : BackupManifest();
+    BackupManifest manifest;
+    try {
+      manifest = name.ends_with(".json") ? read_manifest(fs::path(name).stem()) : BackupManifest();
+    } catch (const Error&) {
+      // It is of a film that the fleet no longer has, so nothing can write it again.
+      continue;
+    }
     for (const BackupFile& file : std::views::values(manifest.files)) {
       lines += fmt::format("{}  {}\n", file.sha256, file.path);
     }

@@ -40,19 +40,50 @@ class BackupRestorer {
   }
 
  private:
-  /// Returns the number of entries.
+  /// Returns the number of entries. A damaged one does not keep the others from being restored.
   std::size_t restore_entries(const char* name, const std::string& target) {
+    if (!fs::exists(directory_.get_path(name))) {
+      report_failure(fmt::format("the backup has no {}", name));
+      return 0;
+    }
     const JsonLines lines(directory_.get_path(name));
+    std::size_t count = 0;
     for (std::size_t index = 0; index < lines.size();) {
       Json entries = Json::array();
       for (std::size_t size = 0; index < lines.size() && entries.size() < max_batch_count && size < max_batch_size;
            ++index) {
-        entries.push_back(lines.read_line(index));
-        size += dump_json(entries.back()).size();
+        try {
+          entries.push_back(lines.read_line(index));
+          size += dump_json(entries.back()).size();
+        } catch (const Error& error) {
+          report_failure(error.what());
+        }
       }
-      client_.call_api({"POST", target, {}, dump_json({{"entries", entries}})});
+      if (post_entries(target, entries).empty()) {
+        count += entries.size();
+        continue;
+      }
+      for (const Json& entry : entries) {
+        if (const std::string refusal = post_entries(target, Json::array({entry})); !refusal.empty()) {
+          report_failure(fmt::format("an entry of {} is not restored: {}", name, refusal));
+        } else {
+          ++count;
+        }
+      }
     }
-    return lines.size();
+    return count;
+  }
+
+  /// Returns why the host refuses them, or an empty string.
+  std::string post_entries(const std::string& target, const Json& entries) const {
+    try {
+      client_.call_api({"POST", target, {}, dump_json({{"entries", entries}})});
+    } catch (const FleetError&) {
+      throw;
+    } catch (const Error& error) {
+      return error.what();
+    }
+    return "";
   }
 
   void restore_and_report(std::size_t index) {
@@ -72,8 +103,9 @@ class BackupRestorer {
       }
     } catch (const FleetError&) {
       throw;
-    } catch (const std::runtime_error& error) {
-      report_failure(fmt::format("{} is not restored: {}", name, error.what()));
+    } catch (const std::exception& error) {
+      report_failure(fmt::format("{} is not restored: {}; `playhead add` takes any intact files of it below films/",
+                                 name, error.what()));
     }
   }
 

@@ -1,12 +1,11 @@
 #include <future>
-#include <set>
 
 #include <fcntl.h>
 #include <unistd.h>
 
-#include "catalogue/revocations.hpp"
 #include "cli/backup/backup_commands.hpp"
 #include "cli/backup/backup_directory.hpp"
+#include "cli/backup/state_export.hpp"
 #include "cli/commands.hpp"
 #include "cli/transfer/fleet_client.hpp"
 #include "cli/transfer/local_file.hpp"
@@ -16,7 +15,6 @@
 #include "core/hash.hpp"
 #include "core/scope_exit.hpp"
 #include "library/poster_store.hpp"
-#include "net/url.hpp"
 
 namespace playhead {
 namespace {
@@ -40,7 +38,7 @@ class BackupWriter {
         directory_(command.get_argument("DIRECTORY"), BackupDirectory::Access::write) {}
 
   int run() {
-    write_fleet_state();
+    export_failures_ = export_fleet_state(client_, directory_, std::bind_front(&BackupWriter::report_failure, this));
     const JsonLines catalogue(directory_.get_path(BackupDirectory::catalogue_name));
     reporter_.set_film_count(catalogue.size());
     run_in_parallel(catalogue.size(), concurrent_film_count, [&](std::size_t index) {
@@ -54,80 +52,6 @@ class BackupWriter {
   }
 
  private:
-  /// A list of the fleet that has been written to a temporary file.
-  struct Export {
-    fs::path path;
-    FileDescriptor file;
-    std::set<std::string> keys;
-  };
-
-  Export export_entries(const std::string& target, const std::string& key_name) {
-    Export result{directory_.make_temporary_path()};
-    // It may hold passkeys and members' names.
-    result.file = open_file(result.path, O_WRONLY | O_CREAT, 0600);
-    for (std::optional<std::string> after = ""; after;) {
-      const Json page = client_.call_api(
-          {.target = after->empty() ? target : fmt::format("{}&after={}", target, encode_url_component(*after))});
-      for (const Json& entry : page.at("entries")) {
-        result.keys.insert(entry.at(key_name).get<std::string>());
-        write_all(result.file.get(), dump_json(entry) + "\n");
-      }
-      for (const std::string& failure : page.value("failures", std::vector<std::string>())) {
-        report_failure(failure);
-        export_failures_ += failure;
-      }
-      page.at("next").get_to(after);
-    }
-    return result;
-  }
-
-  /// Calls `on_missing` with each entry of the previous backup's file `name` that `current` lacks.
-  void find_missing_entries(const char* name, const Export& current, const std::string& key_name,
-                            const std::function<void(const Json&)>& on_missing) const {
-    if (!fs::exists(directory_.get_path(name))) {
-      return;
-    }
-    const JsonLines previous(directory_.get_path(name));
-    for (std::size_t index = 0; index < previous.size(); ++index) {
-      if (const Json entry = previous.read_line(index); !current.keys.contains(entry.at(key_name))) {
-        on_missing(entry);
-      }
-    }
-  }
-
-  /// A fleet forgets neither a film, even a removed one, nor a member's revocation. So one that lacks any has lost its
-  /// data or is another fleet, and must not replace the backup that could restore it.
-  void write_fleet_state() {
-    const auto refuse_fleet = [](const std::string& description) {
-      throw Error(ErrorCode::conflict,
-                  fmt::format("the backup has {}, which this fleet has never had; it is unchanged. Run `playhead "
-                              "restore` first, or back up to another directory",
-                              description));
-    };
-    const Export revocations = export_entries("/v1/revocation-state?", "key");
-    find_missing_entries(BackupDirectory::revocations_name, revocations, "key", [&](const Json& entry) {
-      if (entry.at("key").get<std::string>().starts_with(Revocation::make_member_key(""))) {
-        refuse_fleet(fmt::format("a revocation of the member {}", dump_json(entry.at("member"))));
-      }
-    });
-    const Export members = export_entries("/v1/member-state?", "key");
-    find_missing_entries(BackupDirectory::members_name, members, "key",
-                         [&](const Json& entry) { write_all(members.file.get(), dump_json(entry) + "\n"); });
-    const Export catalogue = export_entries("/v1/catalogue?skip_failures=true", "film");
-    find_missing_entries(BackupDirectory::catalogue_name, catalogue, "film", [&](const Json& entry) {
-      const std::string film = entry.at("film");
-      if (export_failures_.find(film) != std::string::npos) {
-        // The fleet has lost the film's torrent, which this entry has.
-        write_all(catalogue.file.get(), dump_json(entry) + "\n");
-      } else if (!entry.at("record").is_null()) {
-        refuse_fleet("the film " + film);
-      }
-    });
-    directory_.commit_file(revocations.path, BackupDirectory::revocations_name);
-    directory_.commit_file(members.path, BackupDirectory::members_name);
-    directory_.commit_file(catalogue.path, BackupDirectory::catalogue_name);
-  }
-
   void report_failure(const std::string& message) {
     ++failure_count_;
     reporter_.print_message(message);
@@ -155,13 +79,21 @@ class BackupWriter {
         client_.check_server();
       }
       report_failure(fmt::format("{} ({}) is not backed up: {}", record.title, record.id, error.what()));
+    } catch (const std::system_error& error) {
+      report_failure(fmt::format("{} ({}) cannot be written below {}: {}", record.title, record.id,
+                                 directory_.get_path("films").string(), error.what()));
     }
   }
 
   /// Returns whether the backup has the film's video.
   bool back_up_film(const FilmRecord& record, const Bytes& metainfo) {
     const std::string& film = record.id.value;
-    BackupManifest manifest = directory_.read_manifest(film);
+    BackupManifest manifest;
+    try {
+      manifest = directory_.read_manifest(film);
+    } catch (const Error& error) {
+      reporter_.print_message(fmt::format("{}, so its film is copied again", error.what()));
+    }
     if (manifest.directory.empty()) {
       manifest.directory = BackupDirectory::make_film_directory(film, record.title);
     }

@@ -199,7 +199,7 @@ void FleetClient::tolerate_error(const Error& error, TimePoint deadline) const {
   }
 }
 
-HttpResponse FleetClient::send_request(const HttpRequest& request) const {
+HttpResponse FleetClient::send_request(const HttpRequest& request, Duration maximum_timeout) const {
   for (const TimePoint start_time = get_time();; wait_before_polling(start_time)) {
     try {
       return command_.send_request(request, transfer_timeout_);
@@ -207,12 +207,14 @@ HttpResponse FleetClient::send_request(const HttpRequest& request) const {
       if (error.get_code() == ErrorCode::timeout) {
         transfer_timeout_ = std::min(2 * transfer_timeout_.load(), maximum_transfer_timeout);
       }
-      tolerate_error(error, start_time + timeout_);
+      tolerate_error(error, start_time + std::min(timeout_, maximum_timeout));
     }
   }
 }
 
-Json FleetClient::call_api(const HttpRequest& request) const { return Json::parse(send_request(request).body.view()); }
+Json FleetClient::call_api(const HttpRequest& request, Duration maximum_timeout) const {
+  return Json::parse(send_request(request, maximum_timeout).body.view());
+}
 
 Bytes FleetClient::fetch_extent(const std::string& film, const FileExtent& extent) const {
   const HttpResponse response =

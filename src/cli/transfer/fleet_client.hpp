@@ -54,8 +54,8 @@ class FleetClient {
   void check_server() const;
 
   /// Both repeat the request after a retryable error. They throw FleetError, or the Error with which the host refuses.
-  HttpResponse send_request(const HttpRequest& request) const;
-  Json call_api(const HttpRequest& request) const;
+  HttpResponse send_request(const HttpRequest& request, Duration maximum_timeout = Duration::max()) const;
+  Json call_api(const HttpRequest& request, Duration maximum_timeout = Duration::max()) const;
   /// Reads at most `read_size` bytes from the library. Throws like send_request(), or ErrorCode::source_damaged.
   Bytes fetch_extent(const std::string& film, const FileExtent& extent) const;
 
