@@ -60,6 +60,7 @@ were not measured.
 The import of 1,000 files and a film of 20 GB survived both kills, and was backed up. Its restore failed for one film of 841, the
 large one. The output had lost the cause, but 30 MB on three hosts of 100 MB showed one: a restored film counts as a repair, an owner
 defers a repair among nearly full hosts for 12 s, and the command gave up on space after 10 s. The owner now says that it defers.
+That run was not repeated. On one host in memory, 20 GB were then added in 24 s, backed up in 33 s and restored in 48 s, byte for byte.
 
 ## Metadata
 
@@ -72,3 +73,7 @@ torrent on the film's likely owners.
 
 Merging each export into the previous one would keep everything, but would hide that a nightly job runs against an emptied fleet.
 Since a fleet never forgets a film or a member's revocation, a backup instead refuses a fleet that lacks one.
+
+That was not enough. A fleet into which the same files had been added again passed the check, and its backup dropped a removed
+device's revocation. So the members' fields and the other revocations are merged too. And the removal with which `add` cleans up
+after a film that does not fit made a later restore skip that film; an upload that never finished now counts as no history.
