@@ -42,8 +42,8 @@ have lost their state. It also compares each manifest with the one that it repla
 
 The second appeared only after the oracle had been strengthened to kill a mutant, after 9,000 histories had passed without it.
 
-After the fixes of all rows but the last, seeds 0 to 99,999 passed, at 0.2 s of CPU time each on an overloaded machine. The action that
-fills etcd was added after that run.
+After all these fixes, seeds 100,000 to 199,999 passed, at 0.28 s of CPU time each on an overloaded machine. Seeds 0 to 99,999 had passed
+before the last row, without the action that fills etcd.
 
 ## Removing a safeguard
 
