@@ -90,7 +90,31 @@ returns the endpoint that has passed. No test reproduces the race.
 
 ## Runs on one machine
 
-[The figures](../docs/sites.md#measurements) are from 24 hosts. With 99, the simulator's relay needs more than 20,000 descriptors, so that run must be split into parts on loopback addresses.
+With 99 hosts the simulator's relay needs more than 20,000 descriptors, so `bench/site_faults.py` splits each run into parts on loopback addresses.
+[The figures](../docs/sites.md#measurements) are from 5a4ac878 (one outage, slow hosts, doubling) and ec7f8269 (one outage, the restart).
 
-Three runs of 24 hosts at a load average of 200 to 300 collapsed before their faults began, with most waits unserved. The relay then had one thread, which needs 0.3 core and
-whose fair share was about 0.13, and each call that timed out opened a new connection. At a load of 100 the same workload had no violation. The relay now has a thread for every three hosts.
+Three runs of 24 hosts at a load average of 200 to 300 collapsed before their faults began. The relay then had one thread, and now has one for every three hosts. The other cause
+was [a storm of retries](retry-storms.md).
+
+| Runs at the same time, on 32 cores | Idle CPU | Result |
+|---|---|---|
+| Outage and slow hosts, 99 hosts each | About 25% | In the table |
+| Restart of 99 and doubling to 198 | None from 90 to 150 s | The restart's cold p99 was 2.52 s (283), and warm waits rose with it |
+| Restart of 115 and outage of 99 | 2 to 27% | In the table |
+| Slow hosts among 130 and outage of 99 | None | Both collapsed within 30 s, before their faults, and did not recover in 200 s |
+
+So one machine carries about 200 such hosts. The last pair ran after the storm's fixes: a fleet recovers once it has CPU time again, but while it lacks that it serves almost
+nothing, because every open outlasts the simulated player's timeout of 1 s. Nothing sheds that load.
+
+### Halving
+
+Stopping half of 60 hosts with SIGTERM, one every 3 s, left a kept film unavailable for the rest of the run. Its three holders had gone within a minute, and a copy takes 150 s
+at the repair rate. `sites-halving` now retires each host first, as the manual says; `sites-shutdown` is the earlier workload.
+
+That run also had warm waits of 2 s. Half of all viewings lose their majority, and a player learned that only from 2 s of failures.
+
+| Option | Verdict |
+|---|---|
+| Close such a viewing at its next statement | The waits vanished, but the audit failed: playback must get only retryable refusals |
+| Refuse its statements as retryable | The player still fails for seconds, and sooner than it has to |
+| **Accept the statement, and add `should_reopen` to the reply** | The shipped and the simulated player reopen at once. Other clients behave as before |

@@ -29,6 +29,13 @@ overload a host's own median rises before the reports of its peers do, and the f
 A host that is slow only under load recovers as soon as its work has left. The hold-down time therefore doubles: in virtual time such a host changes its
 state at most 12 times in 15 minutes.
 
+### A host that cannot finish a comparison
+
+Among 99 hosts, one with 5% of the CPU time has more work than time, and gets to a reply only after seconds. Its comparisons timed out after 3 s, so it reported itself after 117 s, or on
+a busy machine never, while its peers changed their suspicion of it 3,000 times. Comparing with the peers' last known latencies would eject hosts in a general overload. In a trial that is not
+merged yet, the calls overlap and have 30 s, and a late reply counts for the CPU and the disk. Among 24 hosts, those that ran for 5, 2 and 1% of the time reported after 8, 18 and 26 s (one run). The last two left
+changes of placement that came over 30 s after the fault, which the checker counts as violations. The one run of 99 hosts with this change overloaded its machine, and neither slow CPU was reported.
+
 ## Hedging
 
 Detection takes six comparisons. Until then a slow disk would delay every new segment, since none is served before it is durable. Serving it earlier would break P2, so after
