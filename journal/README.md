@@ -6,6 +6,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 ## Stored data
 
 - [The catalogue as one join](catalogue-join.md)
+- [Checking the catalogue with seeded histories](catalogue-histories.md)
 - [The source store and the trash](source-store.md)
 - [Uploads and backups](uploads.md)
 - [A library beside the cache](library-and-cache.md)
@@ -101,6 +102,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [The page on a TV](tv-page.md)
 - [Plain links](plain-links.md)
 - [Adaptive links](adaptive-links.md)
+- [Stock viewers in the simulator](stock-viewers.md)
 - [Any host serves any link](link-failover.md)
 - [Links across a profile move](link-translation.md)
 - [Admitting links as new viewers](link-admission.md)
