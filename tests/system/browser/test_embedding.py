@@ -453,7 +453,11 @@ def test_native_playback_keeps_a_current_time_that_is_set_while_its_next_link_op
             }
             return response;
         };
+        // `readyState` can rise before `loadedmetadata` is dispatched, at which the player applies its position.
+        let hasLoaded = false;
+        video.addEventListener("loadeddata", () => (hasLoaded = true));
         player.selectAudioTrack("audio-1");
+        await waitUntil(() => hasLoaded);
         await waitUntil(() => describePlayer().loadCount === 2 && video.readyState >= video.HAVE_CURRENT_DATA);
         return video.currentTime;"""
     )
@@ -468,7 +472,11 @@ def test_native_playback_keeps_a_current_time_that_is_set_while_its_next_link_lo
         await waitForPlayback(20);
         video.pause();
         video.addEventListener("loadstart", () => (video.currentTime = 70), {once: true});
+        // `readyState` can rise before `loadedmetadata` is dispatched, at which the player applies its position.
+        let hasLoaded = false;
+        video.addEventListener("loadeddata", () => (hasLoaded = true));
         player.selectAudioTrack("audio-1");
+        await waitUntil(() => hasLoaded);
         await waitUntil(() => describePlayer().loadCount === 2 && video.readyState >= video.HAVE_CURRENT_DATA);
         return video.currentTime;"""
     )
