@@ -30,17 +30,13 @@ RUSH_PERIOD_S = (60, 120)
 PREMIERE_MBIT_S = 8
 # The shares of the viewing of the other films, by the film's bit rate in Mbit/s.
 BIT_RATE_SHARES = {3.3: 0.55, 8: 0.33, 20: 0.10, 60: 0.02}
-MIN_HDR_MBIT_S = 20
 SOURCE_VIEWER_FRACTION = 0.7
 UNSAVED_TRANSCODE_FRACTION = 0.15
 HOST_FIELDS = {"cores": 4, "link_mbit_s": 1000, "store_quota_bytes": 10**12, "site_rtt_ms": 20}
 
 
 def make_kept_film(rng: random.Random, index: int, mbit_s: float) -> Json:
-    film = make_film(rng, index, rng.randint(50, 300), rng.randint(6, 16), rng.choice([1, 2, 2, 4]) * MIB)
-    if mbit_s >= MIN_HDR_MBIT_S:
-        film |= {"codec": "hevc", "height": 2160, "is_hdr": True}
-    return film | {
+    return make_film(rng, index, rng.randint(50, 300), rng.randint(6, 16), rng.choice([1, 2, 2, 4]) * MIB) | {
         "size_bytes": round(mbit_s * 1e6 / 8 * FILM_DURATION_S),
         "keyframe_interval_s": [1, 10],
         "has_source_rendition": True,

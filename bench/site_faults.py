@@ -47,9 +47,7 @@ def write_workload(name: str, seed: int, host_count: int, directory: Path) -> Js
     """A fleet that is doubled or halved has host_count hosts at its smallest."""
     is_resized = name in ("sites-doubling", "sites-halving", "sites-shutdown")
     generate = list_generators(2 * host_count if is_resized else host_count)[name]
-    workload: Json = {"name": name, "seed": seed, **generate(random.Random(seed))}
-    # A scaled run divides a link's rate, but not the source chunks of 1 MiB that it carries.
-    workload["hosts"].pop("link_mbit_s", None)
+    workload = {"name": name, "seed": seed, **generate(random.Random(seed))}
     (directory / "workload.json").write_text(json.dumps(workload))
     return workload
 

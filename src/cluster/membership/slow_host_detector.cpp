@@ -27,10 +27,7 @@ constexpr auto resources = std::to_array<Resource>({{"cpu", "it waits for a CPU 
                                                     {"network", "a call to another host takes", 0.02}});
 constexpr double outlier_ratio = 5;
 constexpr Duration comparison_interval = 1s;
-/// A host that lacks CPU time for its work gets to a reply only after seconds.
-constexpr Duration comparison_timeout = 30s;
-/// A later reply says nothing about the network, which may have been partitioned.
-constexpr Duration max_network_latency = 3s;
+constexpr Duration comparison_timeout = 3s;
 constexpr std::size_t peer_count = 8;
 /// With fewer peers in its own site, a host compares itself with those of any site.
 constexpr std::size_t min_site_peer_count = 3;
@@ -45,11 +42,6 @@ constexpr Duration mean_timer_interval = 100ms;
 constexpr Duration min_hold_down_time = 15s;
 constexpr Duration max_hold_down_time = 16min;
 constexpr std::size_t hosts_per_slow_host = 5;
-
-double compute_mean_s(const std::vector<Duration>& durations) {
-  return to_seconds(std::accumulate(durations.begin(), durations.end(), Duration()) /
-                    std::max(std::ssize(durations), 1L));
-}
 
 }  // namespace
 
@@ -136,21 +128,22 @@ std::vector<HostId> SlowHostDetector::list_peers() const {
 
 Task<> SlowHostDetector::compare_periodically() {
   for (std::size_t round = 0;; ++round) {
-    previous_delays_ = std::exchange(scheduling_delays_, {});
+    const TimePoint next_time = loop_.now() + comparison_interval;
     if (const std::vector<HostId> peers = list_peers(); !peers.empty()) {
       if (!disk_probe_start_time_ && loop_.now() >= next_disk_probe_time_) {
         loop_.spawn(measure_disk());
       }
-      loop_.spawn(compare_with_peer(peers[round % peers.size()], previous_delays_));
+      co_await compare_with_peer(peers[round % peers.size()]);
     } else {
       comparisons_.clear();
     }
+    scheduling_delays_.clear();
     update_verdict();
-    co_await loop_.sleep_for(comparison_interval);
+    co_await loop_.sleep_for(std::max<Duration>(next_time - loop_.now(), comparison_interval / 2));
   }
 }
 
-Task<> SlowHostDetector::compare_with_peer(HostId peer, std::vector<Duration> delays) {
+Task<> SlowHostDetector::compare_with_peer(HostId peer) {
   const TimePoint start_time = loop_.now();
   Latencies peer_s{};
   try {
@@ -161,25 +154,21 @@ Task<> SlowHostDetector::compare_with_peer(HostId peer, std::vector<Duration> de
     co_return;
   }
   const TimePoint now = loop_.now();
-  const double mean_delay_s = compute_mean_s(delays);
-  const bool is_late = now > start_time + max_network_latency;
-  if (is_late && mean_delay_s <= resources[cpu].min_latency_s) {
-    co_return;
-  }
-  delays.insert(delays.end(), scheduling_delays_.begin(), scheduling_delays_.end());
+  const std::vector<Duration>& delays = scheduling_delays_;
+  const Duration mean_delay =
+      std::accumulate(delays.begin(), delays.end(), Duration()) / std::max(std::ssize(delays), 1L);
   // A host that lacks CPU time also notices late that the disk or a peer has answered.
   const auto discount = [max_delay = delays.empty() ? Duration() : std::ranges::max(delays)](Duration latency) {
     return to_seconds(std::max(latency - 2 * max_delay, Duration()));
   };
   const Duration disk_latency = std::max(disk_latency_, now - disk_probe_start_time_.value_or(now));
   comparisons_.push_front(
-      {std::move(peer), {mean_delay_s, discount(disk_latency), is_late ? -1 : discount(now - start_time)}, peer_s});
+      {std::move(peer), {to_seconds(mean_delay), discount(disk_latency), discount(now - start_time)}, peer_s});
   comparisons_.resize(std::min(comparisons_.size(), window_size));
 }
 
 SlowHostDetector::Latencies SlowHostDetector::get_recent_latencies(const HostId& caller) const {
-  // In a general overload, this host's comparisons are as late as the caller's.
-  Latencies latencies_s{previous_delays_.empty() ? -1 : compute_mean_s(previous_delays_), -1, -1};
+  Latencies latencies_s{-1, -1, -1};
   for (const Comparison& comparison : comparisons_ | std::views::take(reported_comparison_count)) {
     for (const std::size_t resource : {cpu, disk, network}) {
       if (resource != network || comparison.peer != caller) {

@@ -43,8 +43,7 @@ class SlowHostDetector {
 
   Task<> measure_scheduling_delay();
   Task<> compare_periodically();
-  /// `delays` are the scheduling delays of the interval before the call.
-  Task<> compare_with_peer(HostId peer, std::vector<Duration> delays);
+  Task<> compare_with_peer(HostId peer);
   Task<> measure_disk();
   std::vector<HostId> list_peers() const;
   /// Returns the worst of this host's last few latencies. Those of the network leave out the calls to `caller`.
@@ -58,9 +57,8 @@ class SlowHostDetector {
   HostDirectory& hosts_;
   DiskProbe probe_disk_;
   Announcer announce_;
-  /// Since the start of the last comparison, and in the interval before it.
+  /// Since the last comparison.
   std::vector<Duration> scheduling_delays_;
-  std::vector<Duration> previous_delays_;
   std::optional<TimePoint> disk_probe_start_time_;
   TimePoint next_disk_probe_time_;
   Duration disk_latency_{};
