@@ -40,3 +40,16 @@ The bit rate now counts from 0.5 Mbit/s, the lightest film that was measured.
 
 A synthetic film states its codec, size and HDR in real parameter sets and container labels, so the product's indexer finds them, and the planner
 sees what it would see in a real film. A film without `source` states no codec. It keeps the planner's earlier estimate until it has been measured.
+
+## A check on an EPYC
+
+After the fit, `bench/calibrate_encoder.py` ran once on an EPYC, with the predicted rate factor. Core-seconds per film second:
+
+| Source | 1080p | 720p | 480p | 360p | Pre-roll |
+|---|---|---|---|---|---|
+| H.264 1080p, light | 0.86 | 0.52 | 0.53 | 0.40 | 0.07 |
+| H.264 1080p | 1.11 | 0.73 | 0.72 | 0.55 | 0.13 |
+| HEVC 1080p | 1.36 | 0.87 | 0.89 | 0.70 | 0.22 |
+| 2160p HDR | 3.26 | 2.45 | 2.13 | 1.97 | 0.82 |
+
+That is 0.88 to 1.14 times the model for 720p, 1080p and HDR, but 1.3 to 1.7 times for 480p and 360p of a 1080p source. The model has not been fitted again.

@@ -75,3 +75,19 @@ segment, so the settings apply to all.
 It is unchanged. It already skips the frames that nothing refers to, and skipping the deblocking of the others changes the output by where the run began.
 A switch cannot take over the running decoder, which is up to 40 s ahead, and from `source` there is none. Letting a switch wait for a keyframe within
 the buffer is the player's choice, and was not tried.
+
+## Over HTTP
+
+No fragment leaves the worker yet, so a viewer gains only the cheaper segment. `bench/cold_seeks.py` in 720p from H.264 and HEVC, on four EPYC cores of a machine that ran other cases
+beside it; one run, in alternation. The 1080p cases timed out. Milliseconds to the last byte, p50 / p99, which at these counts is about the maximum:
+
+| | Waits | All | Exact | Approximate | Switch | PSNR; kbit/s |
+|---|---|---|---|---|---|---|
+| fd916d25 | 150 | 404 / 951 | 464 / 828 | 331 / 808 | 542 / 968 | 46.18; 2,028 |
+| aa5c98d0 | 150 | 365 / 874 | 441 / 874 | 297 / 734 | 503 / 895 | 46.00; 2,109 |
+| Jellyfin's command | 12 | 1,183 / 1,855 | | | | |
+
+In both builds, 13 of the 50 exact seeks were followed by a stall, of up to 0.5 s.
+
+Sending fragments needs, by reading: a worker message; the default audio before the video's end; verification of every read so far before each fragment; a call by key and offset
+that relays merge; and a response that confirms the generation for each chunk, and completes only if its bytes begin the saved segment.

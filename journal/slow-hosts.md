@@ -46,3 +46,6 @@ gets no extra traffic. Duplicating a late encoding job was not built: it costs a
 
 The kernel may have no netem, and the simulator has no privileges, so its relays delay and stall the connections. `strace` can delay fsync, but slows every other system
 call too, which would make the host slow in two ways; a preloaded library does it instead.
+
+Commit 048171fb lets a comparison take 30 s, so that a host with 5% of its CPU time still gets samples. It worked on 24 hosts, and is reverted
+until it has run on 99: with it, one of 30 runs of the site tests had a starved viewer at a load average of 190, and without it none of 30 at 120 to 140.

@@ -44,7 +44,8 @@ do not stall in five minutes, make no segment twice, and survive the loss of eit
 
 Three simulated runs of six real hosts, with two viewers at triple speed, seeks and, in two of them, a killed host and encoder, created 14 parts and had no violation.
 
-`bench/costly_film.py` plays two minutes with x264 on hosts that have cores of their own.
+`bench/costly_film.py` plays two minutes with x264 on hosts that have cores of their own. In one run on three hosts of four EPYC cores, the
+viewer waited 4.04 s for 1080p and never stalled. Two hosts encoded, for 549 core-seconds, and the sampled segments equalled the reference.
 
 ## What went wrong
 

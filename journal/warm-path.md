@@ -88,3 +88,6 @@ The last two changes were not timed apart. Caching less had been slower with gli
 What remains is 32% in `sendmsg`, a quarter of it the kernel zeroing the socket's pages, 19% in `pread`, 6% in the checksum, and a flat 35% in
 coroutines, strings and the allocator. `vmsplice` would send the private copy without a second one, but nothing tells when a local client has read
 those pages, so the buffer could never be reused safely. It was not built.
+
+On idle EPYC cores, in three alternating runs of `bench/serve_throughput.py --duration-s 3 --repeats 2`, 600 segments were served at 44, 49 and 47% of nginx's rate, against
+29, 34 and 33% at fd916d25. That misses half. 30 segments went from 64-76% to 76-79%, and the peak RSS from 147-166 MB to 135.
