@@ -36,6 +36,9 @@ a busy machine never, while its peers changed their suspicion of it 3,000 times.
 merged yet, the calls overlap and have 30 s, and a late reply counts for the CPU and the disk. Among 24 hosts, those that ran for 5, 2 and 1% of the time reported after 8, 18 and 26 s (one run). The last two left
 changes of placement that came over 30 s after the fault, which the checker counts as violations. The one run of 99 hosts with this change overloaded its machine, and neither slow CPU was reported.
 
+Commit 048171fb lets a comparison take 30 s, so that a host with 5% of its CPU time still gets samples. It worked on 24 hosts, and is reverted
+until it has run on 99: with it, one of 30 runs of the site tests had a starved viewer at a load average of 190, and without it none of 30 at 120 to 140.
+
 ## Hedging
 
 Detection takes six comparisons. Until then a slow disk would delay every new segment, since none is served before it is durable. Serving it earlier would break P2, so after
@@ -46,6 +49,3 @@ gets no extra traffic. Duplicating a late encoding job was not built: it costs a
 
 The kernel may have no netem, and the simulator has no privileges, so its relays delay and stall the connections. `strace` can delay fsync, but slows every other system
 call too, which would make the host slow in two ways; a preloaded library does it instead.
-
-Commit 048171fb lets a comparison take 30 s, so that a host with 5% of its CPU time still gets samples. It worked on 24 hosts, and is reverted
-until it has run on 99: with it, one of 30 runs of the site tests had a starved viewer at a load average of 190, and without it none of 30 at 120 to 140.
