@@ -28,7 +28,7 @@ constexpr std::size_t run_header_size = 20;
 constexpr std::size_t sequence_number_offset = 20;
 
 /// Omits the fields in which all entries equal `defaults`.
-std::string encode_run(const Run& run, const RunEntry& defaults, std::size_t header_size) {
+std::string encode_run(const TrackRun& run, const RunEntry& defaults, std::size_t header_size) {
   std::uint32_t fields = version_1 | data_offset_field | size_field;
   for (const RunEntry& entry : run.entries) {
     fields |= (entry.duration != defaults.duration ? duration_field : 0) |
@@ -67,8 +67,8 @@ std::string encode_box(std::string_view type, const std::string& content) {
   return encode_box_header(type, content.size()) + content;
 }
 
-std::string encode_fragment_header(std::int64_t sequence_number, std::int64_t decoding_time, std::span<const Run> runs,
-                                   std::size_t data_size) {
+std::string encode_fragment_header(std::int64_t sequence_number, std::int64_t decoding_time,
+                                   std::span<const TrackRun> runs, std::size_t data_size) {
   const RunEntry defaults = runs.back().entries.empty() ? RunEntry() : runs.back().entries.back();
   const auto encode_movie_fragment = [&](std::size_t header_size) {
     // The track's id is 1.
@@ -77,7 +77,7 @@ std::string encode_fragment_header(std::int64_t sequence_number, std::int64_t de
                                encode_integer<4>(1) + encode_integer<4>(defaults.duration) +
                                encode_integer<4>(defaults.flags)) +
         encode_box("tfdt", encode_integer<4>(version_1) + encode_integer<8>(decoding_time));
-    for (const Run& run : runs) {
+    for (const TrackRun& run : runs) {
       track += encode_run(run, defaults, header_size);
     }
     return encode_box("moof", encode_box("mfhd", encode_integer<8>(sequence_number)) + encode_box("traf", track));
@@ -111,7 +111,7 @@ std::string extract_first_sample(std::string_view bytes, std::int64_t duration) 
       bytes.substr(data_offset, read_field(first_run_offset + 12) > 0 ? read_field(size_offset) : 0);
   const std::uint32_t composition_offset =
       (fields & composition_offset_field) != 0 ? read_field(size_offset + ((fields & flags_field) != 0 ? 8 : 4)) : 0;
-  Run run;
+  TrackRun run;
   if (!data.empty()) {
     run.entries.push_back({static_cast<std::uint32_t>(duration), static_cast<std::uint32_t>(data.size()),
                            sync_sample_flags, static_cast<std::int32_t>(composition_offset)});

@@ -23,7 +23,7 @@ struct RunEntry {
 };
 
 /// Samples whose data is contiguous.
-struct Run {
+struct TrackRun {
   /// From the start of the content of the `mdat` box.
   std::size_t data_offset = 0;
   std::vector<RunEntry> entries;
@@ -36,8 +36,8 @@ std::string encode_box_header(std::string_view type, std::size_t content_size);
 std::string encode_box(std::string_view type, const std::string& content);
 
 /// Returns a `moof` box and the header of an `mdat` box with `data_size` bytes.
-std::string encode_fragment_header(std::int64_t sequence_number, std::int64_t decoding_time, std::span<const Run> runs,
-                                   std::size_t data_size);
+std::string encode_fragment_header(std::int64_t sequence_number, std::int64_t decoding_time,
+                                   std::span<const TrackRun> runs, std::size_t data_size);
 
 /// Returns the offset after the header of the first `mdat` box, or the size of `bytes` if they have none.
 std::size_t find_sample_data_offset(std::string_view bytes);

@@ -33,7 +33,7 @@ std::string_view get_filler_data(std::string_view codec) {
 std::string make_hidden_preroll_prefix(const Timeline& timeline, std::string_view codecs, SegmentIndex first_shown) {
   const std::string_view data = get_filler_data(codecs);
   const auto offset = static_cast<std::int32_t>(2 * get_decoding_lead(get_video_timescale(timeline)));
-  const Run run{.entries = {{1, static_cast<std::uint32_t>(data.size()), dependent_sample_flags, offset}}};
+  const TrackRun run{.entries = {{1, static_cast<std::uint32_t>(data.size()), dependent_sample_flags, offset}}};
   return encode_fragment_header(1, get_hidden_decoding_time(timeline, first_shown), {&run, 1}, data.size())
       .append(data);
 }

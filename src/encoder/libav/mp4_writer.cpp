@@ -53,7 +53,7 @@ std::size_t count_fragment_samples(std::span<const Mp4Sample> samples, std::int6
 /// Advances `time`, the decoding time of the first of `samples`, to their end.
 Fragment make_fragment(std::int64_t sequence_number, std::span<const Mp4Sample> samples, std::int64_t& time) {
   const std::int64_t begin_time = time;
-  Run run;
+  TrackRun run;
   for (const Mp4Sample& sample : samples) {
     run.entries.push_back(make_entry(sample, std::exchange(time, time + sample.duration), sample.duration));
   }
@@ -119,7 +119,7 @@ std::vector<std::int64_t> assign_early_decoding_times(std::span<const Mp4Sample>
 std::string encode_second_header(SegmentIndex index, std::span<const Mp4Sample> samples,
                                  const std::vector<Fragment>& fragments, int timescale) {
   const std::vector<std::int64_t> times = assign_early_decoding_times(samples, get_decoding_lead(timescale));
-  std::vector<Run> runs;
+  std::vector<TrackRun> runs;
   std::size_t data_size = 0;
   for (auto time = times.begin(); const Fragment& fragment : fragments) {
     runs.push_back({data_size + fragment.header.size()});

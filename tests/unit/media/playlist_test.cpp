@@ -158,10 +158,10 @@ TEST(PlaylistTest, DashSubtitlesHaveOffsetsOfTheirOwn) {
 }
 
 TEST(PlaylistTest, KeyframeEntryHasTheFirstSampleForTheWholeDuration) {
-  const playhead::Run run{.entries = {{10, 3, sync_sample_flags, 5}, {20, 2, dependent_sample_flags, -5}}};
+  const TrackRun run{.entries = {{10, 3, sync_sample_flags, 5}, {20, 2, dependent_sample_flags, -5}}};
   const std::string segment =
       encode_box("free", "header") + encode_fragment_header(7, 1LL << 33, {&run, 1}, 5) + "keypp";
-  const playhead::Run expected{.entries = {{96'000, 3, sync_sample_flags, 5}}};
+  const TrackRun expected{.entries = {{96'000, 3, sync_sample_flags, 5}}};
   EXPECT_EQ(extract_first_sample(segment, 96'000), encode_fragment_header(7, 1LL << 33, {&expected, 1}, 3) + "key");
   for (std::size_t size = 0; size + 5 <= segment.size(); ++size) {
     EXPECT_THAT(extract_first_sample(segment.substr(0, size), 1), HasSubstr("mdat"));
