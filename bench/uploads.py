@@ -1,18 +1,20 @@
 """Times `playhead add`, `backup` and `restore` on three hosts of one machine.
 
-    PYTHONPATH=bench:tests/system python3 bench/uploads.py rate --directory DIRECTORY
+    PYTHONPATH=bench:tests/system unshare --net python3 bench/uploads.py rate --link-mbit-s 1000 --directory DIRECTORY
 
-rate compares one large file with `cp` and `sync` to two copies. viewers times seeks with and without uploads. tree
-imports 1,000 files and a large film through a kill -9 of the command and of a host, and restores them on a new fleet.
-Each host, the command and the viewers get their own cores if there are 20.
+rate compares one large file with `cp` and `sync` to two copies, and times viewers' seeks with and without the upload.
+tree imports 1,000 files and a large film through a kill -9 of the command and of a host, and restores them on a new
+fleet. Each host, the command and the viewers get their own cores if there are 20. It needs root.
 Run `scripts/install-packages real-swarm` first.
 """
 
 import argparse
 import hashlib
+import math
 import os
 import random
 import shutil
+import socket
 import subprocess
 import tempfile
 import threading
@@ -36,6 +38,8 @@ CORES_PER_PROCESS = 4
 TIMEOUT_S = 1800
 VIEWED_DURATION_S = 4 * 3600
 ALL_CORES = sorted(os.sched_getaffinity(0))
+# Host N runs in the group FIRST_GROUP_ID + N, and the command in the next, which identifies their packets.
+FIRST_GROUP_ID = 60_000
 
 
 def use_cores(index: int) -> None:
@@ -44,11 +48,35 @@ def use_cores(index: int) -> None:
         os.sched_setaffinity(0, ALL_CORES[CORES_PER_PROCESS * index : CORES_PER_PROCESS * (index + 1)])
 
 
-def start_fleet(environment: Environment) -> Cluster:
-    cluster = environment.start_cluster(0, {"log_level": "info", "store.quota_bytes": 200 * 10**9})
+def limit_links(rate_mbit_s: float) -> None:
+    """Limit what each host and the command send over loopback to rate_mbit_s."""
+    commands = [
+        "tc qdisc add dev lo root handle 1: htb",
+        "nft add table ip links",
+        "nft add chain ip links output { type filter hook output priority 0 ; }",
+    ]
+    for index in range(HOST_COUNT + 1):
+        commands += [
+            f"tc class add dev lo classid 1:{index + 1} htb"
+            f" rate {rate_mbit_s}mbit burst 256k cburst 256k quantum 65536",
+            f"nft add rule ip links output meta skgid {FIRST_GROUP_ID + index} meta priority set 1:{index + 1}",
+        ]
+    for command in commands:
+        subprocess.run(command.split(), check=True)
+
+
+def assign_link(process: Process, index: int) -> None:
+    process.command[:0] = ["setpriv", f"--regid={FIRST_GROUP_ID + index}", "--keep-groups", "--pdeathsig=KILL"]
+
+
+def start_fleet(environment: Environment, options: argparse.Namespace) -> Cluster:
+    config = {"log_level": "info", "store.quota_bytes": 200 * 10**9}
+    cluster = environment.start_cluster(0, config | {"edge.transfer_bytes_per_second": options.transfer_bytes_per_s})
     for index in range(HOST_COUNT):
         use_cores(index)
-        cluster.hosts.append(environment.start_host(cluster.config))
+        host = Host(environment.directory, f"host-{len(environment.processes)}", cluster.config)
+        assign_link(host, index)
+        cluster.hosts.append(environment.start_process(host))
     use_cores(HOST_COUNT)
     cluster.wait_until_converged()
     return cluster
@@ -83,6 +111,7 @@ def get_peak_rss_mb(process: Process) -> int:
 def start_command(host: Host, *arguments: str | Path) -> Process:
     log_path = host.log_path.with_name(f"command-{time.monotonic_ns()}.log")
     command = make_command(host, host.url, log_path, *arguments)
+    assign_link(command, HOST_COUNT)
     command.spawn()
     return command
 
@@ -122,30 +151,6 @@ def copy_film(path: Path) -> float:
     return duration_s
 
 
-def measure_rate(environment: Environment, options: argparse.Namespace) -> None:
-    cluster, path = start_fleet(environment), write_large_film(environment.directory, options.size_gb)
-    size_mb, block = path.stat().st_size / 1e6, bytes(200_000_000)
-    print(f"SHA-1 on one core: {200 / measure_duration_s(lambda: hashlib.sha1(block)):.0f} MB/s")
-    for index in range(options.repeat_count):
-        change_film(path)
-        os.sync()
-        copy_s = copy_film(path)
-        os.sync()
-        start_cpu_s, start_time = sum(map(get_cpu_s, cluster.hosts)), time.monotonic()
-        command = start_command(cluster.hosts[index % HOST_COUNT], "add", path)
-        cpu_s, rss_mb = finish_command(command)
-        add_s, host_cpu_s = time.monotonic() - start_time, sum(map(get_cpu_s, cluster.hosts)) - start_cpu_s
-        hash_s = float(cluster.list_events("film_added")[-1]["time"]) - (time.time() - add_s)
-        print(
-            f"{size_mb:.0f} MB: cp {size_mb / copy_s:.0f} MB/s, add {size_mb / add_s:.0f} MB/s ({copy_s / add_s:.0%});"
-            f" hashing {hash_s:.1f} of {add_s:.1f} s; CPU s per GB: command {1000 * cpu_s / size_mb:.1f},"
-            f" hosts {1000 * host_cpu_s / size_mb:.1f}; peak MB: command {rss_mb},"
-            f" hosts {max(map(get_peak_rss_mb, cluster.hosts))}",
-            flush=True,
-        )
-        purge_film(cluster, find_film_id(command))
-
-
 def seek_repeatedly(host: Host, film_id: str, rendition: str, phase: list[str], waits: dict[str, list[float]]) -> None:
     """Seek about once a second until phase is empty. No position is visited twice."""
     use_cores(HOST_COUNT + 1)
@@ -167,15 +172,31 @@ def seek_repeatedly(host: Host, film_id: str, rendition: str, phase: list[str], 
         time.sleep(generator.uniform(0.2, 1))
 
 
-def measure_viewers(environment: Environment, options: argparse.Namespace) -> None:
-    cluster, path = start_fleet(environment), write_large_film(environment.directory, options.size_gb)
+def measure_upload(cluster: Cluster, host: Host, path: Path, roofline_mb_s: float) -> str:
+    """Add the file at path, print its rate and its cost, and return the film's id."""
+    size_mb = path.stat().st_size / 1e6
+    start_cpu_s, start_time = sum(map(get_cpu_s, cluster.hosts)), time.monotonic()
+    command = start_command(host, "add", path)
+    cpu_s, rss_mb = finish_command(command)
+    rate_mb_s, host_cpu_s = size_mb / (time.monotonic() - start_time), sum(map(get_cpu_s, cluster.hosts)) - start_cpu_s
+    print(
+        f"{size_mb:.0f} MB at {rate_mb_s:.0f} MB/s, {rate_mb_s / roofline_mb_s:.0%} of {roofline_mb_s:.0f};"
+        f" CPU s per GB: command {1000 * cpu_s / size_mb:.1f}, hosts {1000 * host_cpu_s / size_mb:.1f};"
+        f" peak MB: command {rss_mb}, hosts {max(map(get_peak_rss_mb, cluster.hosts))}",
+        flush=True,
+    )
+    return find_film_id(command)
+
+
+def measure_rate(environment: Environment, options: argparse.Namespace) -> None:
+    cluster, path = start_fleet(environment, options), write_large_film(environment.directory, options.size_gb)
     film_ids = []
     for seed in range(options.viewer_count):
         film = make_synthetic_film(
             path.with_name("Viewed.mkv"), duration_s=VIEWED_DURATION_S, size_bytes=10**9, seed=seed
         )
         film_ids.append(get_output(run_on_host(cluster.hosts[0], "add", film.path)).strip())
-    phase, waits, rates = ["warm-up"], defaultdict[str, list[float]](list), []
+    phase, waits = ["warm-up"], defaultdict[str, list[float]](list)
     viewers = [
         threading.Thread(target=seek_repeatedly, args=(cluster.hosts[index % HOST_COUNT], film_id, name, phase, waits))
         for index, film_id in enumerate(film_ids)
@@ -183,25 +204,24 @@ def measure_viewers(environment: Environment, options: argparse.Namespace) -> No
     ]
     for viewer in viewers:
         viewer.start()
-    time.sleep(5)
-    for index in range(options.repeat_count):
-        phase[0] = "idle"
-        time.sleep(options.phase_s)
-        upload_s = 0.0
-        while upload_s < options.phase_s:
+    try:
+        for index in range(options.repeat_count):
             change_film(path)
-            phase[0], start_time = "uploading", time.monotonic()
-            finish_command(command := start_command(cluster.hosts[index % HOST_COUNT], "add", path))
-            phase[0], duration_s = "purging", time.monotonic() - start_time
-            upload_s += duration_s
-            rates.append(path.stat().st_size / 1e6 / duration_s)
-            purge_film(cluster, find_film_id(command))
-        os.sync()
-    phase.clear()
+            os.sync()
+            phase[0] = "copying"
+            roofline_mb_s = min(path.stat().st_size / 1e6 / copy_film(path), (options.link_mbit_s or math.inf) / 8)
+            os.sync()
+            phase[0] = "idle"
+            time.sleep(options.idle_s if viewers else 0)
+            phase[0] = "uploading"
+            film_id = measure_upload(cluster, cluster.hosts[index % HOST_COUNT], path, roofline_mb_s)
+            phase[0] = "purging"
+            purge_film(cluster, film_id)
+    finally:
+        phase.clear()
     for viewer in viewers:
         viewer.join()
-    print(f"uploads, MB/s: {describe_samples(rates)}")
-    for name in sorted(name for name in waits if name.endswith(("idle", "uploading"))):
+    for name in sorted(name for name in waits if name.endswith(("idle", "copying", "uploading"))):
         print(f"seeks in {name}, ms: {describe_samples(waits[name])}")
 
 
@@ -258,11 +278,14 @@ def count_kept_films(host: Host) -> int:
 
 
 def measure_tree(environment: Environment, options: argparse.Namespace) -> None:
-    cluster, tree, backup = start_fleet(environment), environment.directory / "tree", environment.directory / "backup"
+    cluster = start_fleet(environment, options)
+    tree, backup = environment.directory / "tree", environment.directory / "backup"
     (tree / "d 3").mkdir(parents=True)
     film_count, skipped_count = write_odd_tree(tree)
     large_path = write_large_film(tree / "d 3", options.size_gb)
     host, size, start_time = cluster.hosts[0], large_path.stat().st_size, time.monotonic()
+    tokens = [host.make_token("viewer", "--member", name) for name in ("revoked", "admitted")]
+    host.call_api("POST", "/v1/revocations", json={"member": "revoked"})
     command = start_command(host, "add", tree)
     wait_for_large_film(host, size, 0.3)
     command.kill()
@@ -289,27 +312,35 @@ def measure_tree(environment: Environment, options: argparse.Namespace) -> None:
     environment.close()
     for lost_host in cluster.hosts:
         shutil.rmtree(lost_host.data_directory)
-    host = start_fleet(environment).hosts[0]
+    host = start_fleet(environment, options).hosts[0]
     print(f"restore: {measure_duration_s(lambda: finish_command(start_command(host, 'restore', backup))):.0f} s")
     assert count_kept_films(host) == film_count + 1
+    replies = [host.send_request("GET", "/v1/me", None, headers={"Authorization": f"Bearer {t}"}) for t in tokens]
+    assert [reply.status_code for reply in replies] == [401, 200]
     shutil.rmtree(backup)
     finish_command(start_command(host, "backup", backup))
     assert hash_files([path for path in backup.glob("films/**/*") if path.is_file()]) == expected_hashes
     film_id = host.call_api("GET", "/v1/films?query=Large")["films"][0]["film_id"]
     host.open_viewing(film_id, 7000).fetch_segment(3500)
-    print(f"the new fleet has {len(expected_hashes)} byte-identical files, and plays the large film")
+    print(f"the new fleet has {len(expected_hashes)} byte-identical files, plays, and refuses the revoked member")
 
 
 def main() -> None:
-    measurements = {"rate": measure_rate, "viewers": measure_viewers, "tree": measure_tree}
+    measurements = {"rate": measure_rate, "tree": measure_tree}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("measurement", choices=measurements)
     parser.add_argument("--directory", type=Path, help="on the disk to measure; it needs four times --size-gb")
     parser.add_argument("--size-gb", type=float, default=20)
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--viewer-count", type=int, default=3, help="for each of 720p and source")
-    parser.add_argument("--phase-s", type=float, default=45, help="the duration with and without uploads")
+    parser.add_argument("--idle-s", type=float, default=45, help="the duration without an upload before each")
+    parser.add_argument("--link-mbit-s", type=float, help="what each host and the command may send")
+    parser.add_argument("--transfer-bytes-per-s", type=int, help="edge.transfer_bytes_per_second")
     options = parser.parse_args()
+    assert [name for _, name in socket.if_nameindex()] == ["lo"], "run it under `unshare --net`"
+    subprocess.run("ip link set lo up".split(), check=True)
+    if options.link_mbit_s:
+        limit_links(options.link_mbit_s)
     with tempfile.TemporaryDirectory(dir=options.directory) as directory:
         with closing(Environment(Path(directory))) as environment:
             measurements[options.measurement](environment, options)
