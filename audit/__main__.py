@@ -55,6 +55,7 @@ def run_host(arguments: argparse.Namespace) -> None:
     serve_options = ["--advertise", arguments.address, "--data-dir", str(arguments.data_dir)]
     serve_options += ["--encoder-budget", str(arguments.encoder_budget)]
     options = SupervisorOptions(
+        idle_delay_s=arguments.idle_delay_s,
         encoder_budget=arguments.encoder_budget,
         fault_kinds=arguments.faults,
         mean_fault_interval_s=arguments.fault_interval_s,
@@ -63,7 +64,7 @@ def run_host(arguments: argparse.Namespace) -> None:
         earlier_command=arguments.earlier_command and arguments.earlier_command + serve_options,
         upgrade_offset=arguments.upgrade_offset,
     )
-    command = arguments.command + serve_options
+    command = [*arguments.command, *serve_options, "--set", f"owner.idle_delay_s={arguments.idle_delay_s}"]
     host = HostProcess(Recorder(arguments.output_dir), command, arguments.address, arguments.data_dir)
     stop = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
@@ -123,6 +124,7 @@ def make_parser() -> argparse.ArgumentParser:
     host.add_argument("--address", required=True, metavar="HOST:PORT")
     host.add_argument("--data-dir", type=Path, required=True, help="its content will be damaged and deleted")
     host.add_argument("--encoder-budget", type=int, default=3)
+    host.add_argument("--idle-delay-s", type=int, default=10, help="the host's owner.idle_delay_s")
     host.add_argument(
         "--faults",
         nargs="*",

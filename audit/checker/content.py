@@ -9,7 +9,7 @@ from audit.client.film import ROUNDING_ERROR_S
 from audit.records import CHUNK_PROFILE, ORIGINAL_FILE, Json, SpanKey, StoredFile, get_segment_key
 
 # Objects that are stored like segments, but have no reference.
-NON_SEGMENT_RENDITIONS = ("index", "poster")
+NON_SEGMENT_RENDITIONS = ("index", "poster", "thumbnails")
 
 
 def list_served_requests(history: History) -> list[Json]:

@@ -7,6 +7,8 @@ from collections.abc import Iterator
 from audit.checker.causes import FAULT_EFFECT_S, STATEMENT_EFFECT_S, Causes
 from audit.checker.fault_scope import touches_any_host
 from audit.checker.history import CLOCK_TOLERANCE_S, History, Violation
+from audit.checker.idle import check_idle_runs, is_idle_job_ended, list_idle_runs
+from audit.checker.throttling import THROTTLING_REPORT_DELAY_S, list_moves_for_waits
 from audit.records import Json, SegmentKey, get_segment_key, is_transcode
 
 VIEWER_CAUSES = ("open", "statement", "close", "expiry")
@@ -15,30 +17,26 @@ MAX_ALTERNATIONS_PER_MINUTE = 6
 SETTLING_TIME_S = 5
 # A run that has begun no segment for this long holds no encoder.
 IDLE_RUN_S = 9
-# The owner learns that a throttling has ended when it renews the run, which it does every 2 s.
-THROTTLING_REPORT_DELAY_S = 3
 
 
 def check_placement(history: History, causes: Causes) -> Iterator[Violation]:
     yield from check_logged_changes(history, causes)
     yield from check_begun_segments(history, causes)
     yield from check_steady_playback(history, causes)
+    yield from check_idle_runs(history, causes)
 
 
 def check_logged_changes(history: History, causes: Causes) -> Iterator[Violation]:
-    idle_run_ids = list_idle_preparations(history)
+    idle_runs, wait_move_ids = list_idle_runs(history), set(map(id, list_moves_for_waits(history)))
     for change, has_fault in list_changes_with_faults(history, causes):
-        if change["run_id"] in idle_run_ids or history.is_earlier_release(change["host"], change["time"]):
+        if history.is_earlier_release(change["host"], change["time"]):
             continue
-        has_cause = has_fault or has_logged_cause(causes, change) or is_move_for_wait(history, change)
+        if change["cause"] == "idle":
+            has_cause = change["run_id"] in idle_runs
+        else:
+            has_cause = has_fault or has_logged_cause(causes, change) or id(change) in wait_move_ids
         if not (has_cause or is_part_of_dispatch(history, change)):
             yield Violation("change_without_cause", change)
-
-
-def list_idle_preparations(history: History) -> set[str]:
-    """Return the runs that were created for the cause "idle". It is no cause for a change of any other run."""
-    changes = history.list_records("placement_changed")
-    return {change["run_id"] for change in changes if (change["cause"], change.get("action")) == ("idle", "created")}
 
 
 def list_changes_with_faults(history: History, causes: Causes) -> Iterator[tuple[Json, bool]]:
@@ -85,28 +83,8 @@ def is_part_of_dispatch(history: History, change: Json) -> bool:
     )
 
 
-def is_move_for_wait(history: History, change: Json) -> bool:
-    """Return whether change moves a run off a host that has throttled it, while a viewer of its rendition waits."""
-    return (
-        (change.get("action") == "moved" or "lost_run_id" in change)
-        and any(
-            event["run_id"] == change.get("lost_run_id", change["run_id"])
-            and event["time"] < change["time"] + CLOCK_TOLERANCE_S
-            for event in history.records.get("run_throttled", [])
-        )
-        and any(
-            request.get("is_awaited")
-            and (request["film"], request["rendition"]) == (change["film"], change["rendition"])
-            and request["start"] - STATEMENT_EFFECT_S <= change["time"] <= request["time"] + STATEMENT_EFFECT_S
-            for request in history.list_requests("segment")
-        )
-    )
-
-
 def list_encoder_events(history: History, event_name: str) -> list[Json]:
-    idle_run_ids = list_idle_preparations(history)
-    events = [event for event in history.list_records(event_name) if event.get("run_id") not in idle_run_ids]
-    return [event for event in events if is_transcode(event["rendition"])]
+    return [event for event in history.list_records(event_name) if is_transcode(event["rendition"])]
 
 
 def has_logged_cause(causes: Causes, change: Json) -> bool:
@@ -149,8 +127,9 @@ def check_begun_segments(history: History, causes: Causes) -> Iterator[Violation
     for dispatch in list_idle_run_dispatches(history):
         dispatch_times[dispatch["run_id"]].append(dispatch["time"])
     previous_by_run: dict[str, Json] = {}
+    idle_runs = list_idle_runs(history)
     for event in list_encoder_events(history, "segment_begun"):
-        if not causes.was_stated(event["film"], event["rendition"]):
+        if event["run_id"] not in idle_runs and not causes.was_stated(event["film"], event["rendition"]):
             yield Violation("unstated_rendition_encoded", event)
         if event["run_id"] not in logged_run_ids:
             yield Violation("run_not_logged", event)
@@ -222,7 +201,7 @@ def list_undisturbed_events(history: History, causes: Causes, event_name: str) -
 def check_steady_playback(history: History, causes: Causes) -> Iterator[Violation]:
     """No work is discarded, and an encoder changes its run at most 6 times a minute."""
     for event in list_undisturbed_events(history, causes, "segment_abandoned"):
-        if not was_discarded(history, event):
+        if not was_discarded(history, event) and not is_idle_job_ended(history, event):
             yield Violation("work_discarded", event)
     last_begin_times = {event["run_id"]: event["time"] for event in list_encoder_events(history, "segment_begun")}
     undisturbed_ids = set(map(id, list_undisturbed_events(history, causes, "segment_begun")))

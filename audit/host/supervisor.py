@@ -26,6 +26,7 @@ FAULT_DURATIONS_S = (0.2, 0.7, 1.5, 3, 6, 12)
 @dataclass(frozen=True)
 class SupervisorOptions:
     encoder_budget: int
+    idle_delay_s: int
     fault_kinds: list[str]
     mean_fault_interval_s: float
     token: str
@@ -68,6 +69,7 @@ class Supervisor:
             version=FORMAT_VERSION,
             address=self._host.address,
             encoder_budget=self._options.encoder_budget,
+            idle_delay_s=self._options.idle_delay_s,
             processor=describe_processor(),
         )
         self._end_interrupted_faults(previous_records)

@@ -6,6 +6,8 @@ namespace playhead::sim {
 namespace {
 
 constexpr double expiry_s = 60;
+/// From a changed statement until idle preparation of its film must have ended.
+constexpr double statement_delay_s = 3;
 /// A stock player that has requested nothing for this long has paused, left or stalled. A host may conclude that until
 /// the buffer that it assumes would have run out.
 constexpr Interval<double> inferred_stop_age_s{3, 22};
@@ -99,6 +101,19 @@ bool CauseTracker::has_waiting_viewer(const TrackKey& track) const {
            return !viewing.is_closed && statement.contains("rendition") &&
                   statement.at("rendition") == track.rendition.value &&
                   (statement.at("state") == "waiting" || statement.value("needed_from_s", Json()).is_number());
+         });
+}
+
+bool CauseTracker::has_transcode_viewer(const FilmId& film, double time, const FaultTracker& faults) const {
+  return films_.contains(film) && std::ranges::any_of(films_.at(film).viewings, [&](const auto& entry) {
+           const auto& [key, viewing] = entry;
+           const Json& statement = viewing.changed_statement;
+           return !viewing.is_closed && statement.contains("rendition") &&
+                  is_transcode(statement.at("rendition").template get<RenditionId>()) &&
+                  time - statement.at("time").template get<double>() > statement_delay_s &&
+                  time - viewing.last_statement_time <
+                      (statement.contains("is_inferred") ? inferred_stop_age_s.begin : expiry_s - 1) &&
+                  !faults.is_viewer_touched(key, {time, max_recovery_s});
          });
 }
 

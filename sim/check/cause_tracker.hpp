@@ -26,6 +26,8 @@ class CauseTracker {
   bool has_expiry(const FilmId& film, double time) const;
   /// Returns whether a viewer of `track` has stated that it waits or switches.
   bool has_waiting_viewer(const TrackKey& track) const;
+  /// Returns whether the film's owner must know of a viewer of a transcode, whose statements no fault touches.
+  bool has_transcode_viewer(const FilmId& film, double time, const FaultTracker& faults) const;
   /// A host that a lost close has not reached learns of it when the viewing expires.
   bool has_late_close(const FilmId& film, const std::string& key, double time) const;
   /// Returns whether a fault may delay the statements of a viewing of `track`, or let its lease expire.

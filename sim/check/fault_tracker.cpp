@@ -5,8 +5,13 @@ namespace playhead::sim {
 void FaultTracker::observe(const Event& event) {
   if (const std::optional<int> host_index = find_symptomatic_host(event)) {
     for (Fault* fault : faults_by_host_[*host_index]) {
-      fault->symptom_time = std::min(fault->symptom_time, event.time);
+      if (event.name != "host_sick" || !fault->is_packet_loss) {
+        fault->symptom_time = std::min(fault->symptom_time, event.time);
+      }
     }
+  }
+  if (event.name == "job_failed") {
+    record_failed_job(event);
   }
   if (event.name == "fault") {
     record_fault(event);
@@ -35,9 +40,24 @@ std::optional<int> FaultTracker::find_symptomatic_host(const Event& event) const
   if (event.name == "host_suspicion_changed") {
     return find_host_index(event.get("host"));
   }
-  const bool is_symptom = event.name == "host_slow" || event.name == "host_sick" || event.name == "job_failed" ||
-                          event.name == "worker_failed" || event.is_refusal("timeout");
+  const bool is_symptom = event.name == "host_slow" || event.name == "host_sick" || event.name == "worker_failed" ||
+                          event.is_refusal("timeout");
   return is_symptom ? std::optional(event.get_host()) : std::nullopt;
+}
+
+void FaultTracker::record_failed_job(const Event& event) {
+  // An owner logs the failures of jobs on other hosts too, with "key" in place of the segment's members.
+  for (const Fault* fault : faults_by_host_[event.get_host()]) {
+    if (fault->type == "slow_host" && event.time <= fault->end_time && event.fields.contains("rendition")) {
+      failed_jobs_[event.get_track()] = {event.time, fault};
+    }
+  }
+}
+
+bool FaultTracker::has_failed_job(const TrackKey& track, double window_s, Query query) const {
+  const auto found = failed_jobs_.find(track);
+  return found != failed_jobs_.end() && query.time - found->second.first <= window_s &&
+         found->second.second->is_adapting(query);
 }
 
 void FaultTracker::record_fault(const Event& event) {
@@ -52,6 +72,7 @@ void FaultTracker::record_fault(const Event& event) {
     fault.hosts = {event.get_host()};
   }
   index_fault(fault);
+  fault.is_packet_loss = event.fields.value("cause", "") == "loss";
   fault.is_permanent = event.fields.value("is_permanent", false);
   if (fault.type == "kill_host") {
     for (auto& [film, ownerships] : ownerships_) {

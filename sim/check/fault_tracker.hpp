@@ -33,6 +33,8 @@ class FaultTracker {
   /// Returns whether `target_host` is dead, paused or on the other side of a partition, as seen from `source_host`.
   bool is_host_unreachable(int source_host, int target_host, Query query) const;
 
+  /// Returns whether a job of `track` has failed on a slow host in the last `window_s`. That concerns no other run.
+  bool has_failed_job(const TrackKey& track, double window_s, Query query) const;
   /// Returns whether the host is draining because of an injected SIGTERM, or was at most `recovery_s` ago.
   bool is_host_draining(int host_index, Query query) const;
 
@@ -52,8 +54,10 @@ class FaultTracker {
              (query.adaptation_s == infinite_time || is_in_transition(query));
     }
     bool is_in_transition(Query query) const {
-      return (type != "slow_host" || symptom_time <= query.time + symptom_margin_s) &&
-             (query.time <= start_time + query.adaptation_s || query.time >= end_time - end_margin_s);
+      return (type != "slow_host" || symptom_time <= query.time + symptom_margin_s) && is_adapting(query);
+    }
+    bool is_adapting(Query query) const {
+      return query.time <= start_time + query.adaptation_s || query.time >= end_time - end_margin_s;
     }
 
     std::string type;
@@ -61,6 +65,8 @@ class FaultTracker {
     std::set<int> hosts;
     FilmId film;
     bool is_permanent = false;
+    /// Whether only the network of a slow host is slow, which fails no check of its disk or its workers.
+    bool is_packet_loss = false;
     double start_time = 0;
     double end_time = infinite_time;
     /// When the history first showed an effect on the fault's host.
@@ -72,6 +78,7 @@ class FaultTracker {
   };
 
   void record_fault(const Event& event);
+  void record_failed_job(const Event& event);
   void index_fault(Fault& fault);
   /// Returns the host that `event` shows to be slow, silent or failing.
   std::optional<int> find_symptomatic_host(const Event& event) const;
@@ -86,6 +93,8 @@ class FaultTracker {
   std::map<FilmId, std::vector<Ownership>> ownerships_;
   std::map<std::string, std::set<int>> viewer_hosts_;
   std::map<std::string, int> host_indexes_;
+  /// The time of each rendition's last job that failed during a `slow_host` fault, and that fault.
+  std::map<TrackKey, std::pair<double, const Fault*>> failed_jobs_;
 };
 
 }  // namespace playhead::sim

@@ -2,7 +2,9 @@
 #include <set>
 
 #include "sim/check/cause_tracker.hpp"
+#include "sim/check/idle_tracker.hpp"
 #include "sim/check/run_tracker.hpp"
+#include "sim/check/throttling_tracker.hpp"
 
 namespace playhead::sim {
 namespace {
@@ -51,11 +53,9 @@ class PlacementCheck : public Observer {
     // After the workload the hosts are killed one by one, and the others react to that.
     judge_events_before(std::min(event.time - lookahead_s, context.run.duration_s), context);
     causes_.observe(event);
-    if (observe_idle_preparation(event, context)) {
-      return;
-    }
     if (event.name == "placement_changed") {
       runs_.record_change(event);
+      idle_.record_event(event);
       pending_events_.push_back(event.fields);
       pending_events_.back()["is_new_loss"] = record_new_loss(event, context);
     } else if (event.name == "run_dispatched" || event.name == "segment_verified" ||
@@ -63,14 +63,20 @@ class PlacementCheck : public Observer {
       pending_events_.push_back(event.fields);
     } else if (event.name == "segment_begun" && event.is_transcoding()) {
       pending_events_.push_back(event.fields);
+      idle_.record_event(event);
       hosts_[event.get_host()].job_times[event.get_track()] = event.time;
     } else if (event.name == "run_throttled") {
-      throttled_runs_.insert(event.get("run_id"));
+      throttlings_.record_throttling(event);
       runs_.record_throttling(event);
     } else if (event.name == "run_unthrottled") {
+      throttlings_.record_throttling(event);
       runs_.record_throttling_end(event);
     } else if (event.name == "segment_saved") {
       loss_discovery_times_.erase(event.get_segment());
+      // A job of an idle run saves several renditions.
+      if (idle_.has_runs()) {
+        runs_.record_saved(event.get_segment());
+      }
     } else if (event.name == "fault") {
       forget_repeatable_losses(event.time, context);
     } else if (event.name == "segment_discarded" && context.films.at(event.get_film()).has_corrupt_peers) {
@@ -104,25 +110,11 @@ class PlacementCheck : public Observer {
     std::map<TrackKey, double> job_times;
   };
 
-  /// Returns whether `event` concerns a run that was created for the cause "idle". No other run changes for that cause.
-  bool observe_idle_preparation(const Event& event, CheckContext& context) {
-    const bool is_idle_change = event.name == "placement_changed" && event.get("cause") == "idle";
-    if (is_idle_change && event.get("action") == "created") {
-      idle_runs_.insert(event.get("run_id"));
-    }
-    const bool is_idle_run = event.fields.contains("run_id") && idle_runs_.contains(event.get("run_id"));
-    if (is_idle_change && !is_idle_run) {
-      context.report_violation("placement_changed", "idle preparation displaced a run", event.fields);
-    }
-    if (event.name == "segment_begun" && is_idle_run) {
-      idle_workers_.emplace(event.get_host(), event.get<int>("pid"));
-    } else if (event.name == "segment_encoded" || event.name == "segment_abandoned") {
-      return idle_workers_.erase({event.get_host(), event.get<int>("pid")}) > 0;
-    } else if (event.name == "segment_saved" && !idle_runs_.empty()) {
-      // A job of such a run saves several renditions.
-      runs_.record_saved(event.get_segment());
-    }
-    return is_idle_change || is_idle_run;
+  /// A fault can hide a film's viewers from its owner, but not the jobs of its own host.
+  std::string_view judge_idle_work(const Event& event, const CheckContext& context) const {
+    const bool is_watched = causes_.has_transcode_viewer(event.get_film(), event.time, context.faults) &&
+                            !is_film_touched(event.get_film(), event.time, context);
+    return is_watched ? "a film was prepared while it had a viewer of a transcode" : idle_.judge_work(event, context);
   }
 
   bool is_film_touched(const FilmId& film, double time, const CheckContext& context) const {
@@ -204,9 +196,10 @@ class PlacementCheck : public Observer {
   }
 
   void observe_end(const Event& event, CheckContext& context) {
-    hosts_[event.get_host()].encoders[event.get<int>("slot")].idle_since = event.time;
+    Encoder& encoder = hosts_[event.get_host()].encoders[event.get<int>("slot")];
+    encoder.idle_since = event.time;
     const bool is_abandoned = event.name == "segment_abandoned";
-    const bool is_steady = is_host_steady(event, context);
+    const bool is_steady = is_host_steady(event, context) && !idle_.has_changed(encoder.run_id, event.time);
     // A host also discards a result that arrives just after it has preempted the job.
     runs_.set_repeatable(event.get_segment(), is_abandoned || !is_steady);
     if (is_abandoned && is_steady) {
@@ -214,9 +207,23 @@ class PlacementCheck : public Observer {
     }
   }
 
+  void observe_idle_change(const Event& change, CheckContext& context) const {
+    if (!idle_.is_idle_run(change.get("run_id"))) {
+      context.report_violation("placement_changed", "idle preparation displaced a run", change.fields);
+    } else if (const std::string_view reason = judge_idle_work(change, context);
+               !reason.empty() && change.get("action") != "cancelled") {
+      context.report_violation("placement_changed", reason, change.fields);
+    }
+  }
+
   void observe_placement(const Event& event, CheckContext& context) {
     ++change_count_;
+    if (event.get("cause") == "idle") {
+      observe_idle_change(event, context);
+      return;
+    }
     const bool has_viewer_cause =
+        throttlings_.attribute_change(event, causes_.has_waiting_viewer(event.get_track()), plan_delay_s) ||
         has_logged_viewer_cause(event) || is_part_of_dispatch(event) ||
         (event.get("cause") == "statement" && causes_.attribute_to_silence(event, plan_delay_s));
     if (!has_viewer_cause && has_fault_cause(event, context)) {
@@ -239,12 +246,6 @@ class PlacementCheck : public Observer {
     if (cause == "close" && causes_.has_late_close(change.get_film(), change.fields.value("viewer", ""), change.time)) {
       return true;
     }
-    // The stripes of a part move by its cancellation, and by the creation of other parts.
-    const bool is_move = change.get("action") == "moved" || change.fields.contains("lost_run_id");
-    if (is_move && throttled_runs_.contains(change.fields.value("lost_run_id", change.get("run_id"))) &&
-        causes_.has_waiting_viewer(change.get_track())) {
-      return true;
-    }
     return cause == "expiry" ? causes_.has_expiry(change.get_film(), change.time)
                              : (cause == "open" || cause == "statement" || cause == "close") &&
                                    causes_.has_changed_statement(change.get_track(), change.time, plan_delay_s);
@@ -262,7 +263,10 @@ class PlacementCheck : public Observer {
              context.faults.is_host_draining(*assigned->second, {change.time, plan_delay_s});
     }
     if (change.get("cause") == "fault") {
-      return change.fields.contains("lost_index") ? change.get<bool>("is_new_loss") : is_run_touched(change, context);
+      return change.fields.contains("lost_index")
+                 ? change.get<bool>("is_new_loss")
+                 : is_run_touched(change, context) || context.faults.has_failed_job(change.get_track(), plan_delay_s,
+                                                                                    make_transition_query(change.time));
     }
     return change.fields.contains("viewer") &&
            causes_.is_viewing_touched(change.get_film(), change.get("viewer"), change.time, context.faults);
@@ -282,7 +286,11 @@ class PlacementCheck : public Observer {
   /// Returns why beginning this segment is not merely carrying out the plan, or an empty string if it is.
   std::string_view judge_begin(const Event& event, Encoder& encoder, const CheckContext& context) {
     ++begun_count_;
-    if (!stated_tracks_.contains(event.get_track())) {
+    if (idle_.is_idle_run(event.get("run_id"))) {
+      if (const std::string_view reason = judge_idle_work(event, context); !reason.empty()) {
+        return reason;
+      }
+    } else if (!stated_tracks_.contains(event.get_track())) {
       return "an encoder began a rendition that no viewer has stated";
     }
     if (is_run_touched(event, context)) {
@@ -333,11 +341,8 @@ class PlacementCheck : public Observer {
   std::map<int, Host> hosts_;
   RunTracker runs_;
   std::set<TrackKey> stated_tracks_;
-  std::set<std::string> idle_runs_;
-  /// The host index and pid of each worker that has a job of one of them.
-  std::set<std::pair<int, int>> idle_workers_;
-  /// The ids of the runs that a host has ever throttled. They may move for a waiting viewer.
-  std::set<std::string> throttled_runs_;
+  IdleTracker idle_;
+  ThrottlingTracker throttlings_;
   int change_count_ = 0;
   int fault_excused_change_count_ = 0;
   int begun_count_ = 0;

@@ -56,7 +56,7 @@ def make_clean_records():
     return [
         make_record("client", 0, phases=[["quiet", 10, 60]]),
         make_record("films", 0, watched=[{"film": "film"}], archived={"film": "archived"}),
-        *(make_record("host", 0, host=host, encoder_budget=3) for host in "abc"),
+        *(make_record("host", 0, host=host, encoder_budget=3, idle_delay_s=10) for host in "abc"),
         make_record("sample", 1, workers=[1, 2, 3], remux_workers=[4, 5, 6, 7]),
         make_request(1, kind="open", body={"rendition": "360p"}, reply=OPEN_REPLY),
         make_statement(2),

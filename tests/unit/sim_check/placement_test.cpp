@@ -111,13 +111,89 @@ TEST_F(PlacementTest, AFaultIsACauseOnlyIfItWasInjected) {
   EXPECT_THAT(count_violations(), IsEmpty());
 }
 
-TEST_F(PlacementTest, IdlePreparationIsACauseOnlyForItsOwnRuns) {
+/// The viewer closes at time 5, and the film's owner is idle 10 s after the last job.
+class IdlePlacementTest : public PlacementTest {
+ protected:
+  IdlePlacementTest() {
+    film.is_kept = true;
+    run.settings = {"owner.idle_delay_s=10"};
+    add_event(5, "close");
+  }
+
+  void add_other_films_job(double time) {
+    const Json fields = {{"film", "other"}, {"viewer", "other"}, {"run_id", "b"}};
+    add_statement(time, fields);
+    add_placement(time, fields);
+    encode_segment(time, 0, fields);
+  }
+
   const Json idle_run = {{"run_id", "idle"}, {"rendition", "720p"}, {"cause", "idle"}};
+};
+
+TEST_F(IdlePlacementTest, IsACauseOnlyForItsOwnRuns) {
   add_placement(20, idle_run);
   encode_segment(21, 0, idle_run);
   EXPECT_THAT(count_violations(), IsEmpty());
   add_placement(22, {{"cause", "idle"}, {"action", "resized"}, {"end_index", 50}});
   expect_violation("displaced a run");
+}
+
+TEST_F(IdlePlacementTest, WaitsForTheIdleDelay) {
+  add_placement(9, idle_run);
+  expect_violation("within owner.idle_delay_s");
+}
+
+TEST_F(IdlePlacementTest, EndsOnceTheHostEncodesForAViewer) {
+  add_placement(20, idle_run);
+  add_other_films_job(21);
+  encode_segment(23, 0, idle_run);
+  EXPECT_THAT(count_violations(), IsEmpty());
+  encode_segment(25, 1, idle_run);
+  expect_violation("within owner.idle_delay_s");
+}
+
+TEST_F(IdlePlacementTest, EndsOnceTheFilmHasAViewerOfATranscode) {
+  add_placement(20, idle_run);
+  add_statement(21, {{"viewer", "first"}, {"rendition", "source"}});
+  encode_segment(25, 0, idle_run);
+  add_statement(26, {{"viewer", "second"}});
+  encode_segment(28, 1, idle_run);
+  EXPECT_THAT(count_violations(), IsEmpty());
+  encode_segment(30, 2, idle_run);
+  expect_violation("a viewer of a transcode");
+}
+
+TEST_F(IdlePlacementTest, NeedsAKeptFilm) {
+  film.is_kept = false;
+  add_placement(20, idle_run);
+  expect_violation("not kept");
+}
+
+TEST_F(IdlePlacementTest, StaysOnTheOwner) {
+  add_placement(20, idle_run);
+  encode_segment(21, 0, {{"run_id", "idle"}, {"rendition", "720p"}, {"host_index", 1}});
+  expect_violation("another host");
+}
+
+TEST_F(IdlePlacementTest, FollowsTheRulesOfEveryRun) {
+  add_placement(20, idle_run);
+  encode_segment(21, 5, idle_run);
+  expect_violation("skipped an unsaved segment");
+}
+
+TEST_F(IdlePlacementTest, ChangesForNoOtherFalseCause) {
+  add_placement(20, idle_run);
+  add_placement(21, {{"run_id", "idle"}, {"rendition", "720p"}, {"cause", "fault"}, {"action", "moved"}});
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(IdlePlacementTest, DiscardsWorkOnlyWithItsRun) {
+  add_placement(20, idle_run);
+  add_worker_event(21, "segment_begun", 0, idle_run);
+  add_worker_event(22, "segment_abandoned", 0, idle_run);
+  expect_violation("discarded work");
+  add_placement(21.5, {{"run_id", "idle"}, {"rendition", "720p"}, {"cause", "idle"}, {"action", "cancelled"}});
+  EXPECT_THAT(count_violations(), IsEmpty());
 }
 
 /// Host 1 makes segments 1, 2, 5 and 6 of run "a".
@@ -173,6 +249,54 @@ TEST_F(SplitPlacementTest, RunGoesBackForTheStripesOfACancelledPart) {
   EXPECT_THAT(count_violations(), IsEmpty());
   encode_segment(30, 4);
   expect_violation("skipped an unsaved segment");
+}
+
+/// Host 1 throttles the part from time 12 on, and the viewer waits.
+class ThrottledPartTest : public SplitPlacementTest {
+ protected:
+  ThrottledPartTest() {
+    add_part(0.3);
+    add_statement(10, {{"state", "waiting"}});
+    add_event(12, "run_throttled", {{"run_id", "part"}, {"host_index", 1}});
+  }
+
+  void add_change(double time, const std::string& run_id, const std::string& action,
+                  const Json& overrides = Json::object()) {
+    Json fields = {
+        {"run_id", run_id}, {"part_of", "a"}, {"lost_run_id", "part"}, {"action", action}, {"cause", "statement"}};
+    fields.update(overrides);
+    add_placement(time, fields);
+  }
+};
+
+TEST_F(ThrottledPartTest, IsReplacedOnlyRightAfterItsCancellation) {
+  add_change(20, "part", "cancelled");
+  add_change(21, "next", "created");
+  EXPECT_THAT(count_violations(), IsEmpty());
+  add_change(23, "next", "cancelled");
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(ThrottledPartTest, ExcusesNoOtherPartWhileItStays) {
+  add_change(20, "next", "created");
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(ThrottledPartTest, ExcusesNoChangeOfAnotherRun) {
+  add_change(20, "part", "cancelled");
+  add_placement(20.5, {{"lost_run_id", "part"}, {"action", "cancelled"}, {"cause", "statement"}});
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(ThrottledPartTest, ExcusesNoFalseFault) {
+  add_change(20, "part", "cancelled", {{"cause", "fault"}});
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(ThrottledPartTest, StaysOnceItsThrottlingHasEnded) {
+  add_event(16, "run_unthrottled", {{"run_id", "part"}, {"host_index", 1}});
+  add_change(20, "part", "cancelled");
+  expect_violation("the logged cause did not occur");
 }
 
 /// Host 0 owns the film, host 1 encodes run "b", and the viewer uses host 2.
@@ -249,6 +373,36 @@ TEST_F(FaultScopeTest, ASlowDiskCanFailItsCheckBeforeItIsFoundSlow) {
   expect_violation("the logged cause did not occur");
 
   add_event(20, "host_sick", {{"host_index", 1}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(FaultScopeTest, PacketLossExplainsNoFailedCheck) {
+  add_fault(10, 100, "slow_host", {{"host_index", 1}, {"cause", "loss"}});
+  add_event(20, "host_sick", {{"host_index", 1}});
+  add_placement(20, {{"cause", "fault"}, {"action", "moved"}, {"run_id", "b"}, {"host", "host-0"}});
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(FaultScopeTest, AFailedJobOfASlowHostIsACauseOnlyForItsRenditionAndAtOnce) {
+  add_fault(10, 100, "slow_host", {{"host_index", 1}, {"cause", "disk"}});
+  add_placement(20, {{"cause", "fault"}, {"action", "moved"}, {"run_id", "b"}, {"host", "host-0"}});
+  add_event(15, "job_failed", {{"host_index", 1}});
+  add_event(19.5, "job_failed", {{"host_index", 1}, {"film", "other"}});
+  add_event(19.5, "job_failed", {{"host_index", 3}});
+  expect_violation("the logged cause did not occur");
+
+  add_event(19.5, "job_failed", {{"host_index", 1}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(FaultScopeTest, OneThrottlingPermitsOneMove) {
+  add_statement(10, {{"state", "waiting"}});
+  add_event(12, "run_throttled", {{"run_id", "a"}});
+  add_placement(20, {{"cause", "statement"}, {"action", "moved"}});
+  add_placement(25, {{"cause", "statement"}, {"action", "moved"}});
+  expect_violation("the logged cause did not occur");
+
+  add_event(22, "run_throttled", {{"run_id", "a"}});
   EXPECT_THAT(count_violations(), IsEmpty());
 }
 
