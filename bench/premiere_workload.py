@@ -30,13 +30,17 @@ RUSH_PERIOD_S = (60, 120)
 PREMIERE_MBIT_S = 8
 # The shares of the viewing of the other films, by the film's bit rate in Mbit/s.
 BIT_RATE_SHARES = {3.3: 0.55, 8: 0.33, 20: 0.10, 60: 0.02}
+MIN_HDR_MBIT_S = 20
 SOURCE_VIEWER_FRACTION = 0.7
 UNSAVED_TRANSCODE_FRACTION = 0.15
 HOST_FIELDS = {"cores": 4, "link_mbit_s": 1000, "store_quota_bytes": 10**12, "site_rtt_ms": 20}
 
 
 def make_kept_film(rng: random.Random, index: int, mbit_s: float) -> Json:
-    return make_film(rng, index, rng.randint(50, 300), rng.randint(6, 16), rng.choice([1, 2, 2, 4]) * MIB) | {
+    film = make_film(rng, index, rng.randint(50, 300), rng.randint(6, 16), rng.choice([1, 2, 2, 4]) * MIB)
+    if mbit_s >= MIN_HDR_MBIT_S:
+        film |= {"codec": "hevc", "height": 2160, "is_hdr": True}
+    return film | {
         "size_bytes": round(mbit_s * 1e6 / 8 * FILM_DURATION_S),
         "keyframe_interval_s": [1, 10],
         "has_source_rendition": True,
@@ -73,11 +77,12 @@ def make_premiere_viewer(rng: random.Random, film: Json, open_s: float) -> Json:
 
 
 def make_library_viewers(rng: random.Random, film_count: int, viewer_count: int) -> tuple[list[Json], list[Json]]:
-    """Return the watched films and their viewers. The transcodes of the least popular films are unsaved."""
+    """Return the films and their viewers. The transcodes of the least popular films are unsaved."""
     weights = list(accumulate(rank**-ZIPF_EXPONENT for rank in range(1, film_count + 1)))
     ranks = sorted(rng.choices(range(1, film_count + 1), cum_weights=weights, k=viewer_count))
     first_unsaved_rank = ranks[int(viewer_count * (1 - UNSAVED_TRANSCODE_FRACTION))]
-    films = {rank: make_kept_film(rng, rank, mbit_s) for rank, mbit_s in assign_bit_rates(ranks).items()}
+    bit_rates = assign_bit_rates(sorted(set(range(1, film_count + 1)) - set(ranks))) | assign_bit_rates(ranks)
+    films = {rank: make_kept_film(rng, rank, bit_rates[rank]) for rank in sorted(bit_rates)}
     viewers = []
     for rank in ranks:
         viewer, ranges = make_evening_viewer(rng, films[rank], DURATION_S)

@@ -5,6 +5,7 @@
 #include "sim/bench/bare_transfer.hpp"
 #include "sim/bench/fault_injector.hpp"
 #include "sim/bench/part_barrier.hpp"
+#include "sim/fleet/procfs.hpp"
 #include "sim/history/descriptions.hpp"
 #include "sim/threads/parallel.hpp"
 #include "sim/viewer/viewer_thread.hpp"
@@ -22,6 +23,10 @@ constexpr Duration progress_interval = 20s;
 FleetOptions make_fleet_options(const BenchmarkOptions& options, const Workload& workload) {
   FleetOptions fleet = options.fleet;
   fleet.hosts = workload.hosts;
+  if (fleet.split.has_real_network) {
+    fleet.hosts.site_rtt_ms = 0;
+    fleet.hosts.link_mbit_s = 0;
+  }
   fleet.log_directory = options.output_directory / "logs";
   fleet.faults = workload.faults;
   fleet.seed = workload.seed;
@@ -90,7 +95,9 @@ class Benchmark {
     check_free_disk();
     record_run();
     fmt::print(stderr, "preparing {} films\n", workload_.films.size());
-    prepare_films();
+    process_films([this](std::size_t index) { films_.add_swarm(index); });
+    run_until_complete(loop_, exchange_film_ids());
+    process_films([this](std::size_t index) { films_.prepare_film(index, presaver_); });
     run_until_complete(loop_, start_fleet());
     run_until_complete(loop_, add_films());
     run_until_complete(loop_, replay_workload());
@@ -133,15 +140,15 @@ class Benchmark {
   }
 
   /// Skips the remaining films once the loop has been stopped.
-  void prepare_films() {
+  void process_films(const std::function<void(std::size_t)>& process_film) {
     std::atomic<bool> is_interrupted = false;
-    const auto prepare_film = [&](std::size_t index) {
+    const auto work = [&](std::size_t index) {
       if (!is_interrupted) {
-        films_.prepare_film(index, presaver_);
+        process_film(index);
       }
     };
     try {
-      run_until_complete(loop_, run_blocking(loop_, [&] { run_in_parallel(workload_.films.size(), prepare_film); }));
+      run_until_complete(loop_, run_blocking(loop_, [&] { run_in_parallel(workload_.films.size(), work); }));
     } catch (const Error&) {
       is_interrupted = true;
       loop_.shut_down();
@@ -149,9 +156,19 @@ class Benchmark {
     }
   }
 
+  bool has_barrier() const { return split_.is_enabled() && !fleet_.get_etcd_url().empty(); }
+
+  Task<> exchange_film_ids() {
+    if (has_barrier()) {
+      for (const Json& ids : co_await PartBarrier(loop_, split_).exchange_values("hashed", films_.list_film_ids())) {
+        films_.set_film_ids(ids.get<FilmLibrary::FilmIds>());
+      }
+    }
+  }
+
   /// Returns the Unix time at which all parts continue.
   Task<double> wait_for_parts(std::string step) {
-    if (!split_.is_enabled() || fleet_.get_etcd_url().empty()) {
+    if (!has_barrier()) {
       co_return get_unix_time_s();
     }
     co_return co_await PartBarrier(loop_, split_).wait_for_parts(std::move(step));
@@ -253,6 +270,9 @@ class Benchmark {
         tasks.push_back(start_task(loop_, count_messages(*host, end_time)));
       }
     }
+    for (int index = 0; fleet_.find_etcd_member(index) != nullptr; ++index) {
+      tasks.push_back(start_task(loop_, measure_etcd_member(*fleet_.find_etcd_member(index), end_time)));
+    }
     for (std::size_t index = 0; index < workload_.faults.size(); ++index) {
       tasks.push_back(start_task(loop_, faults_->inject_fault(index, start_time)));
     }
@@ -303,6 +323,16 @@ class Benchmark {
     const std::optional<double> after = co_await read_count();
     if (before && after && host.process->get_pid() == pid) {
       recorder_.record_event("host_messages", {{"host_index", host.index}, {"count", *after - *before}});
+    }
+  }
+
+  /// Leaves out a member that has been restarted.
+  Task<> measure_etcd_member(const LoggedProcess& member, TimePoint end_time) {
+    const pid_t pid = *member.get_pid();
+    const std::optional<ProcessStatus> before = read_process_status(pid);
+    co_await loop_.sleep_for(end_time - loop_.now());
+    if (const auto after = read_process_status(pid); before && after && member.get_pid() == pid) {
+      recorder_.record_event("etcd_usage", {{"cpu_s", after->cpu_s - before->cpu_s}});
     }
   }
 

@@ -57,6 +57,10 @@ void add_split_options(CLI::App& command, Split& split) {
       .add_flag("--excuse-outages", split.excuses_outages,
                 "Count a host machine's silence of over 1 s as a fault of its hosts")
       ->needs(hosts);
+  command
+      .add_flag("--real-network", split.has_real_network,
+                "Leave the round trips and link rates to the machines' network")
+      ->needs(hosts);
   command.add_option("--first-port", split.first_port, "The lowest port to listen on")
       ->capture_default_str()
       ->needs(hosts);

@@ -40,6 +40,8 @@ std::size_t find_busiest_film(const Workload& workload) {
   return std::ranges::max_element(loads) - loads.begin();
 }
 
+FilmId get_film_id(const Torrent& torrent) { return identify_torrent({.metainfo = Bytes(torrent.make_metainfo(""))}); }
+
 }  // namespace
 
 FilmLibrary::FilmLibrary(const Workload& workload, const Split& split, ReferenceOptions reference_options,
@@ -61,10 +63,38 @@ FilmLibrary::FilmLibrary(const Workload& workload, const Split& split, Reference
   }
 }
 
-bool FilmLibrary::needs_film(std::size_t film_index) const {
+void FilmLibrary::add_swarm(std::size_t film_index) {
+  if (split_.runs_swarm(film_index)) {
+    const FilmSpec& spec = workload_.films[film_index];
+    Film& film = films_[film_index];
+    const auto torrent = make_film_torrent(spec, film.reference.emplace(spec.content, reference_options_).get_source());
+    viewed_films_[film_index].id = get_film_id(*torrent);
+    film.swarm = swarms_.add_swarm(torrent, spec.content.duration_s, spec.swarm, spec.content.seed ^ workload_.seed);
+  }
+}
+
+FilmLibrary::FilmIds FilmLibrary::list_film_ids() const {
+  FilmIds ids;
+  for (std::size_t index = 0; index < films_.size(); ++index) {
+    if (films_[index].swarm) {
+      ids[index] = viewed_films_[index].id;
+    }
+  }
+  return ids;
+}
+
+void FilmLibrary::set_film_ids(const FilmIds& ids) {
+  for (const auto& [index, id] : ids) {
+    viewed_films_.at(index).id = id;
+  }
+}
+
+bool FilmLibrary::needs_film(std::size_t film_index, const Presaver& presaver) const {
   const FilmSpec& spec = workload_.films[film_index];
+  const FilmId& id = viewed_films_[film_index].id;
+  const bool may_store_source = spec.is_kept && (id.value.empty() || !presaver.list_local_library_hosts(id).empty());
   return split_.runs_swarm(film_index) || films_[film_index].has_local_viewer || film_index == busiest_film_index_ ||
-         (split_.is_host_part() && (spec.is_kept || !spec.presaved.empty()));
+         (split_.is_host_part() && (may_store_source || !spec.presaved.empty()));
 }
 
 ByteSet FilmLibrary::list_stored_source(std::size_t film_index, const ReferenceFilm& reference,
@@ -103,14 +133,16 @@ ByteSet FilmLibrary::list_stored_source(std::size_t film_index, const ReferenceF
 }
 
 void FilmLibrary::prepare_film(std::size_t film_index, const Presaver& presaver) {
-  if (!needs_film(film_index)) {
+  if (!needs_film(film_index, presaver)) {
     return;
   }
   const FilmSpec& spec = workload_.films[film_index];
-  ReferenceFilm reference(spec.content, reference_options_);
-  const auto torrent = make_film_torrent(spec, reference.get_source());
+  const std::optional<ReferenceFilm>& local_reference = films_[film_index].reference;
+  const ReferenceFilm reference = local_reference ? *local_reference : ReferenceFilm(spec.content, reference_options_);
   ViewedFilm& film = viewed_films_[film_index];
-  film.id = identify_torrent({.metainfo = Bytes(torrent->make_metainfo(""))});
+  if (film.id.value.empty()) {
+    film.id = get_film_id(*make_film_torrent(spec, reference.get_source()));
+  }
   film.timeline = reference.get_timeline();
   film.has_source_rendition = spec.has_source_rendition;
   for (const PresavedRange& range : spec.presaved) {
@@ -124,17 +156,14 @@ void FilmLibrary::prepare_film(std::size_t film_index, const Presaver& presaver)
   }
   presaver.presave_film(film, reference);
   ByteSet presaved_source =
-      presaver.presave_source(film.id, *torrent, list_stored_source(film_index, reference, presaver));
+      presaver.presave_source(film.id, *reference.get_source(), list_stored_source(film_index, reference, presaver));
   if (spec.is_kept) {
-    presaved_source.insert({0, torrent->get_size()});
+    presaved_source.insert({0, spec.content.size_bytes});
   }
-  if (split_.runs_swarm(film_index)) {
-    films_[film_index].swarm =
-        swarms_.add_swarm(torrent, spec.content.duration_s, spec.swarm, spec.content.seed ^ workload_.seed);
+  if (const std::optional<SwarmIndex> swarm = films_[film_index].swarm) {
     for (const ByteRange range : presaved_source) {
-      swarms_.mark_delivered(*films_[film_index].swarm, range);
+      swarms_.mark_delivered(*swarm, range);
     }
-    films_[film_index].reference = std::move(reference);
   }
 }
 

@@ -8,9 +8,17 @@ namespace playhead::sim {
 /// The films of a workload with their swarms. A part of a split run prepares only the films that it needs.
 class FilmLibrary {
  public:
+  using FilmIds = std::map<std::size_t, FilmId>;
+
   FilmLibrary(const Workload& workload, const Split& split, ReferenceOptions reference_options, Recorder& recorder);
 
-  /// Indexes and hashes the film, adds its swarm, presaves it and records `film`. Thread-safe for distinct films.
+  /// Hashes the film and adds its swarm, if this part runs that. Thread-safe for distinct films.
+  void add_swarm(std::size_t film_index);
+  /// Returns the ids of the films whose swarms have been added.
+  FilmIds list_film_ids() const;
+  /// Spares this part the hashing of the films of `ids`.
+  void set_film_ids(const FilmIds& ids);
+  /// Presaves the film and records `film`. It follows add_swarm(). Thread-safe for distinct films.
   void prepare_film(std::size_t film_index, const Presaver& presaver);
 
   const std::vector<ViewedFilm>& get_viewed_films() const { return viewed_films_; }
@@ -37,7 +45,7 @@ class FilmLibrary {
   };
 
   double compute_floor_s(const Film& film, const RenditionId& rendition, SegmentIndex index) const;
-  bool needs_film(std::size_t film_index) const;
+  bool needs_film(std::size_t film_index, const Presaver& presaver) const;
   /// Returns the source bytes that the fleet holds at the start. Of a kept film, these are only the bytes of the
   /// segments that the fleet may have to make for its viewers.
   ByteSet list_stored_source(std::size_t film_index, const ReferenceFilm& reference, const Presaver& presaver) const;

@@ -50,4 +50,18 @@ Task<double> PartBarrier::wait_for_parts(std::string step) {
               fmt::format("parts {} did not reach the step {}", fmt::join(missing_parts, ", "), step));
 }
 
+Task<std::vector<Json>> PartBarrier::exchange_values(std::string step, Json value) {
+  // The first wait shows that etcd has started. The values are large, so they are no part of the polled keys.
+  co_await wait_for_parts(step + "-ready");
+  co_await etcd_->write_key({.key = fmt::format("{}-values/{}", step, split_.part_index), .value = dump_json(value)});
+  co_await wait_for_parts(step);
+  const Etcd::Page page =
+      co_await etcd_->read_range(Etcd::KeyRange::from_prefix(step + "-values/"), split_.get_part_count());
+  std::vector<Json> values;
+  for (const EtcdEntry& entry : page.entries) {
+    values.push_back(Json::parse(entry.value));
+  }
+  co_return values;
+}
+
 }  // namespace playhead::sim

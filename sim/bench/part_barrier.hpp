@@ -13,6 +13,8 @@ class PartBarrier {
   /// Waits until every part has reached `step`, and returns a Unix time shortly after that, the same in each part.
   /// Throws ErrorCode::timeout, naming the missing parts.
   Task<double> wait_for_parts(std::string step);
+  /// Waits as wait_for_parts() does, and returns the `value` of each part.
+  Task<std::vector<Json>> exchange_values(std::string step, Json value);
 
  private:
   EventLoop& loop_;

@@ -14,6 +14,11 @@ void record_segments(Recorder& recorder, std::string_view event, int host_index,
   }
 }
 
+std::vector<const FleetHost*> select_local_hosts(std::vector<const FleetHost*> hosts) {
+  std::erase_if(hosts, [](const FleetHost* host) { return !host->process; });
+  return hosts;
+}
+
 void write_copies(const SegmentKey& key, const std::function<Bytes()>& make_bytes,
                   const std::vector<const FleetHost*>& replica_hosts) {
   for (const FleetHost* replica_host : replica_hosts) {
@@ -30,9 +35,7 @@ void write_copies(const SegmentKey& key, const std::function<Bytes()>& make_byte
 }  // namespace
 
 Presaver::Presaver(const Fleet& fleet, bool is_isolated, Recorder& recorder)
-    : is_isolated_(is_isolated),
-      has_library_(fleet.accepts_setting("store.library_fraction=0.5")),
-      recorder_(recorder) {
+    : is_isolated_(is_isolated), recorder_(recorder) {
   std::vector<HostInfo> infos;
   for (const FleetHost* host : fleet.list_initial_hosts()) {
     host_ids_.push_back(host->id);
@@ -45,7 +48,7 @@ Presaver::Presaver(const Fleet& fleet, bool is_isolated, Recorder& recorder)
 void Presaver::presave_film(const ViewedFilm& film, const ReferenceFilm& reference) const {
   std::map<int, SegmentKeySet> saved;
   const auto presave_shard = [&](const TrackKey& track, SegmentRange range) {
-    const std::vector<const FleetHost*> replica_hosts = list_local_replica_hosts({track, range.begin});
+    const std::vector<const FleetHost*> replica_hosts = select_local_hosts(list_replica_hosts({track, range.begin}));
     for (SegmentIndex index = range.begin; index < range.end; ++index) {
       write_copies({track, index}, [&] { return reference.make_segment(track.rendition, index); }, replica_hosts);
     }
@@ -65,18 +68,22 @@ void Presaver::presave_film(const ViewedFilm& film, const ReferenceFilm& referen
   }
 }
 
-ByteSet Presaver::presave_source(const FilmId& film, const Torrent& torrent, const ByteSet& ranges) const {
-  const TrackKey track = make_source_track({film}, std::nullopt, torrent.get_size());
+ByteSet Presaver::presave_source(const FilmId& film, SourceReader& content, const ByteSet& ranges) const {
+  const std::vector<const FleetHost*> library_hosts = list_local_library_hosts(film);
+  const TrackKey track = make_source_track({film}, std::nullopt, content.get_size());
   ByteSet saved;
   for (const ByteRange range : ranges) {
     const SegmentRange chunks = find_source_chunks(range);
     for (SegmentIndex index = chunks.begin; index < chunks.end; ++index) {
-      if (const ByteRange chunk = get_source_chunk_range({index, index + 1}, torrent.get_size());
+      if (const ByteRange chunk = get_source_chunk_range({index, index + 1}, content.get_size());
           !saved.contains(chunk)) {
         saved.insert(chunk);
-        write_copies(
-            {track, index}, [&] { return Bytes(torrent.read_content(chunk)); },
-            list_local_replica_hosts({track, index}));
+        const auto read_chunk = [&] {
+          std::string bytes(chunk.size(), '\0');
+          content.read(chunk.begin, bytes);
+          return Bytes(std::move(bytes));
+        };
+        write_copies({track, index}, read_chunk, library_hosts);
       }
     }
   }
@@ -88,21 +95,19 @@ const FleetHost& Presaver::find_owner(const FilmId& film) const {
 }
 
 std::vector<const FleetHost*> Presaver::list_replica_hosts(const SegmentKey& key) const {
-  const std::vector<HostId> ids =
-      has_library_ && is_source_track(key.track)
-          ? placement_.rank_storage_hosts(key.track.film.value, get_copy_count(host_ids_.size()))
-          : placement_.rank_storage_hosts(SegmentShard(key).get_rendezvous_key(), replica_count);
-  std::vector<const FleetHost*> replica_hosts;
-  for (const HostId& id : is_isolated_ ? host_ids_ : ids) {
-    replica_hosts.push_back(hosts_.at(id));
-  }
-  return replica_hosts;
+  return rank_storage_hosts(SegmentShard(key).get_rendezvous_key(), replica_count);
 }
 
-std::vector<const FleetHost*> Presaver::list_local_replica_hosts(const SegmentKey& key) const {
-  std::vector<const FleetHost*> replica_hosts = list_replica_hosts(key);
-  std::erase_if(replica_hosts, [](const FleetHost* host) { return !host->process; });
-  return replica_hosts;
+std::vector<const FleetHost*> Presaver::list_local_library_hosts(const FilmId& film) const {
+  return select_local_hosts(rank_storage_hosts(film.value, get_copy_count(host_ids_.size())));
+}
+
+std::vector<const FleetHost*> Presaver::rank_storage_hosts(std::string_view key, std::size_t count) const {
+  std::vector<const FleetHost*> hosts;
+  for (const HostId& id : is_isolated_ ? host_ids_ : placement_.rank_storage_hosts(key, count)) {
+    hosts.push_back(hosts_.at(id));
+  }
+  return hosts;
 }
 
 std::vector<SegmentKey> list_stored_segments(const SegmentFiles& files) {

@@ -17,22 +17,20 @@ class Presaver {
   /// Writes the film's presaved segments to their local replica_hosts, or to every host if they are isolated, and
   /// records `presaved`. The copies of a segment are hard links to one file.
   void presave_film(const ViewedFilm& film, const ReferenceFilm& reference) const;
-  /// Writes the source chunks that cover `ranges` to their local replica hosts. Returns the bytes that the fleet then
+  /// Writes the source chunks that cover `ranges` to their local library hosts. Returns the bytes that the fleet then
   /// has.
-  ByteSet presave_source(const FilmId& film, const Torrent& torrent, const ByteSet& ranges) const;
+  ByteSet presave_source(const FilmId& film, SourceReader& content, const ByteSet& ranges) const;
   const FleetHost& find_owner(const FilmId& film) const;
-  /// `key` is that of a segment or of a source chunk.
   std::vector<const FleetHost*> list_replica_hosts(const SegmentKey& key) const;
+  std::vector<const FleetHost*> list_local_library_hosts(const FilmId& film) const;
 
  private:
-  std::vector<const FleetHost*> list_local_replica_hosts(const SegmentKey& key) const;
+  std::vector<const FleetHost*> rank_storage_hosts(std::string_view key, std::size_t count) const;
 
   std::vector<HostId> host_ids_;
   std::map<HostId, const FleetHost*> hosts_;
   HostPlacement placement_;
   bool is_isolated_;
-  /// Release 0.2.0 has no library, and places a film's chunks as it does segments.
-  bool has_library_;
   Recorder& recorder_;
 };
 

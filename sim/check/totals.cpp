@@ -14,6 +14,8 @@ class ResourceFigures : public Observer {
       proxy_cpu_s_.add_sample(event.get<double>("proxy_cpu_s"));
       encoder_cpu_s_.add_sample(event.get<double>("encoder_cpu_s"));
       rss_bytes_.add_sample(event.get<double>("peak_rss_bytes"));
+    } else if (event.name == "etcd_usage") {
+      etcd_cpu_s_.add_sample(event.get<double>("cpu_s"));
     } else if (event.name == "host_messages") {
       message_counts_.add_sample(event.get<double>("count"));
     } else if (event.name == "simulator_lag") {
@@ -29,6 +31,7 @@ class ResourceFigures : public Observer {
     summary.update(
         {{"fleet_start_s", fleet_start_.end - fleet_start_.begin}, {"max_simulator_lag_s", lags_s_.maximum}});
     summary["encoder"].update({{"cpu_s", encoder_cpu_s_.sum}, {"mean_cores", encoder_cpu_s_.sum / host_time_s}});
+    summary["etcd"] = {{"cores", etcd_cpu_s_.sum / duration_s}, {"max_member_cores", etcd_cpu_s_.maximum / duration_s}};
     summary["proxy"].update({{"cpu_s", proxy_cpu_s_.sum},
                              {"mean_cores", proxy_cpu_s_.sum / host_time_s},
                              {"max_cores", proxy_cpu_s_.maximum / duration_s},
@@ -54,6 +57,7 @@ class ResourceFigures : public Observer {
 
   Statistics proxy_cpu_s_;
   Statistics encoder_cpu_s_;
+  Statistics etcd_cpu_s_;
   Statistics rss_bytes_;
   Statistics message_counts_;
   Statistics lags_s_;

@@ -44,6 +44,8 @@ struct Split {
   /// Off, because the hosts' own load can cause such an outage, which would then hide its effects. Turn it on for many
   /// hosts on each of many virtual machines, of which some always stall. See journal/machine-outages.md.
   bool excuses_outages = false;
+  /// The machines' network has the workload's round trips and link rates, so no relay adds them.
+  bool has_real_network = false;
   /// The inclusive range of the ports that each part may listen on.
   std::uint16_t first_port = 3000;
   std::uint16_t last_port = 16000;
