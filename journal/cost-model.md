@@ -52,4 +52,26 @@ After the fit, `bench/calibrate_encoder.py` ran once on an EPYC, with the predic
 | HEVC 1080p | 1.36 | 0.87 | 0.89 | 0.70 | 0.22 |
 | 2160p HDR | 3.26 | 2.45 | 2.13 | 1.97 | 0.82 |
 
-That is 0.88 to 1.14 times the model for 720p, 1080p and HDR, but 1.3 to 1.7 times for 480p and 360p of a 1080p source. The model has not been fitted again.
+That is 0.88 to 1.14 times the model for 720p, 1080p and HDR, but 1.3 to 1.7 times for 480p and 360p of a 1080p source.
+
+## The second fit
+
+The pinned row was the cause: it was chosen so that tests passed, and not from a measurement. The same command on a Xeon (Emerald Rapids, load 80
+to 100 on 32 cores, one run):
+
+| Source | 1080p | 720p | 480p | 360p | Pre-roll |
+|---|---|---|---|---|---|
+| H.264 720p at 4 Mbit/s | | 0.67 | 0.67 | 0.50 | 0.12 |
+| H.264 1080p, light | 1.03 | 0.67 | 0.63 | 0.42 | 0.09 |
+| H.264 1080p | 1.47 | 0.96 | 0.90 | 0.70 | 0.22 |
+| HEVC 1080p | 1.65 | 1.11 | 1.08 | 0.90 | 0.33 |
+| 2160p HDR | 4.42 | 3.29 | 2.86 | 2.65 | 1.17 |
+
+It is 1.26 times the EPYC, in nearly every cell. The unit is now their geometric mean, and the constants are a least-squares fit of the relative
+error over both tables. A term for scaling from beyond 1080p came out at zero or below, and was removed. Every rung is within 10% of the
+mean of the two, which a unit test checks; the pre-roll is within 0.7 to 1.4 of each.
+
+480p costs as much as 720p on both. It has costlier x264 settings, and 854 columns are no simple fraction of 1920.
+
+The planner's tests no longer take their costs from the product. `SegmentJobQueue` gets its cost model as an argument, and they pass the round
+numbers for which their scenarios were written. The three tests of crashing encoders state the cores that fit one run.

@@ -8,51 +8,39 @@ namespace playhead {
 namespace {
 
 constexpr double full_hd_pixel_count = 1920 * 1080;
-/// Decoding costs one of these for each 1080p of the picture, and `entropy_decoding_cost` for each Mbit/s beyond
-/// that of the lightest calibrated film.
-constexpr double h264_picture_cost = 0.114;
-constexpr double hevc_picture_cost = 0.24;
-constexpr double entropy_decoding_cost = 0.023;
-constexpr double lightest_film_mbit_s = 0.5;
-/// For each 1080p of the source beyond the first.
-constexpr double scaling_cost = 0.14;
-/// A film without `source_rendition` states neither its codec nor its bit rate. Up to 1080p it counts as the cheapest
-/// H.264, and beyond that, with scaling, as the costliest HDR.
-constexpr double unknown_extra_picture_cost = 2.0 / 3 - scaling_cost;
+/// Decoding and scaling cost one of these for each 1080p of the picture, and `entropy_decoding_cost` for each Mbit/s.
+constexpr double h264_picture_cost = 0.15;
+constexpr double hevc_picture_cost = 0.41;
+constexpr double entropy_decoding_cost = 0.03;
+/// The bit rate of a typical release in 1080p. It grows with the square root of the picture's size.
+constexpr double typical_full_hd_mbit_s = 8;
 /// For each 1080p of the output.
-constexpr double tone_mapping_cost = 0.3;
+constexpr double tone_mapping_cost = 0.7;
 /// From 5.1 AC-3 to stereo AAC.
-constexpr double audio_cost = 0.016;
+constexpr double audio_cost = 0.022;
 /// The pre-roll skips the frames that no other refers to.
-constexpr double preroll_decoding_share = 0.5;
+constexpr double preroll_decoding_share = 0.45;
 constexpr double start_s = 0.02;
 
-double count_source_pictures(const FilmInfo& film) {
-  return film.source_pixel_count > 0 ? static_cast<double>(film.source_pixel_count) / full_hd_pixel_count : 1;
-}
-
 double get_decoding_cost(const FilmInfo& film, std::int64_t byte_divisor) {
-  const double picture_count = count_source_pictures(film);
+  const double picture_count =
+      film.source_pixel_count > 0 ? static_cast<double>(film.source_pixel_count) / full_hd_pixel_count : 1;
+  // A film without `source_rendition` states neither its codec nor its bit rate, and counts as a typical release.
   const Rendition* source = film.find_rendition(source_rendition);
-  if (source == nullptr || source->codecs.empty()) {
-    return h264_picture_cost * std::min(picture_count, 1.0) +
-           unknown_extra_picture_cost * std::max(picture_count - 1, 0.0);
-  }
-  const double mbit_s = static_cast<double>(source->bits_per_second * byte_divisor) / 1e6;
-  return (source->codecs.starts_with("avc") ? h264_picture_cost : hevc_picture_cost) * picture_count +
-         entropy_decoding_cost * std::max(mbit_s - lightest_film_mbit_s, 0.0);
+  const bool is_stated = source != nullptr && !source->codecs.empty();
+  const bool is_h264 = is_stated ? source->codecs.starts_with("avc") : picture_count < 2;
+  const double mbit_s = is_stated ? static_cast<double>(source->bits_per_second * byte_divisor) / 1e6
+                                  : typical_full_hd_mbit_s * std::sqrt(picture_count);
+  return (is_h264 ? h264_picture_cost : hevc_picture_cost) * picture_count + entropy_decoding_cost * mbit_s;
 }
 
 /// Returns the cost of the video `rendition` without decoding and audio.
 double get_output_cost(const FilmInfo& film, const RenditionId& rendition) {
   double cost = get_rendition_cost(rendition).encoding_cost;
-  if (rendition != source_rendition) {
-    cost += scaling_cost * std::max(count_source_pictures(film) - 1, 0.0);
-    const Rendition* source = film.find_rendition(source_rendition);
-    const Rendition* output = film.find_rendition(rendition);
-    if (source != nullptr && output != nullptr && source->video_range != VideoRange::sdr) {
-      cost += tone_mapping_cost * output->width * output->height / full_hd_pixel_count;
-    }
+  const Rendition* source = film.find_rendition(source_rendition);
+  const Rendition* output = film.find_rendition(rendition);
+  if (source != nullptr && output != nullptr && output != source && source->video_range != VideoRange::sdr) {
+    cost += tone_mapping_cost * output->width * output->height / full_hd_pixel_count;
   }
   return cost;
 }
@@ -60,11 +48,11 @@ double get_output_cost(const FilmInfo& film, const RenditionId& rendition) {
 }  // namespace
 
 const RenditionCost& get_rendition_cost(const RenditionId& rendition) {
-  static constexpr auto costs = std::to_array<RenditionCost>({{"source", 0.004},
-                                                              {"1080p", 0.87, 5'000'000},
+  static constexpr auto costs = std::to_array<RenditionCost>({{"source", 0.003},
+                                                              {"1080p", 0.84, 5'000'000},
                                                               {"720p", 0.42, 2'800'000},
-                                                              {"480p", 0.22, 1'400'000},
-                                                              {"360p", 0.12, 800'000}});
+                                                              {"480p", 0.40, 1'400'000},
+                                                              {"360p", 0.24, 800'000}});
   const auto* found =
       std::ranges::find(costs, SubtitledVideo::parse_id(rendition).video.value, &RenditionCost::rendition);
   return found == costs.end() ? costs.back() : *found;

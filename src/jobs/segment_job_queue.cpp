@@ -1,7 +1,6 @@
 #include "jobs/segment_job_queue.hpp"
 
 #include "core/track_profile.hpp"
-#include "encoder/cost_model.hpp"
 #include "planner/remux_scheduler.hpp"
 
 namespace playhead {
@@ -19,15 +18,17 @@ std::vector<WorkerSlot> make_slots(WorkerPool& pool) {
 
 }  // namespace
 
-SegmentJobQueue::SegmentJobQueue(JobDependencies host, WorkerPool& encoder_pool, WorkerPool& remux_pool)
+SegmentJobQueue::SegmentJobQueue(JobDependencies host, WorkerPool& encoder_pool, WorkerPool& remux_pool,
+                                 CostModel cost_model)
     : host_(host),
       core_count_(count_worker_cores(host.launcher.get_options())),
+      cost_model_(cost_model),
       encoder_slots_(make_slots(encoder_pool)),
       failed_segments_(remembered_failure_count),
       remux_slots_(make_slots(remux_pool)) {}
 
 double SegmentJobQueue::estimate_cost(const FilmRecord& film, const RenditionId& rendition) const {
-  return costs_.estimate_cost(film.id, rendition, get_nominal_cost(film.info, rendition));
+  return costs_.estimate_cost(film.id, rendition, cost_model_(film.info, rendition));
 }
 
 StartedJob SegmentJobQueue::start_job(std::size_t slot, SegmentJob job) {
@@ -97,7 +98,7 @@ Task<> SegmentJobQueue::execute_encoder_job(std::list<JobExecution>::iterator jo
     failed_segments_.insert(key, true, 1);
   } else if (outcome.is_successor && job->get_request().other_transcodes.empty()) {
     const FilmInfo& film = outcome.media->info;
-    costs_.record_cost(key.track.film, key.track.rendition, get_nominal_cost(film, key.track.rendition),
+    costs_.record_cost(key.track.film, key.track.rendition, cost_model_(film, key.track.rendition),
                        to_seconds(outcome.cpu_time) / film.timeline.get_segment_duration_s(key.index));
   }
   handle_encoder_change();

@@ -15,8 +15,11 @@ namespace playhead {
 /// queues for the remux pool by its priority.
 class SegmentJobQueue {
  public:
+  /// Returns the core-seconds per film second that a video rendition is expected to cost until it has been measured.
+  using CostModel = double (*)(const FilmInfo&, const RenditionId&);
+
   /// The pools must outlive this object.
-  SegmentJobQueue(JobDependencies host, WorkerPool& encoder_pool, WorkerPool& remux_pool);
+  SegmentJobQueue(JobDependencies host, WorkerPool& encoder_pool, WorkerPool& remux_pool, CostModel cost_model);
 
   /// The encoder budget.
   std::size_t get_slot_count() const { return encoder_slots_.size(); }
@@ -75,6 +78,7 @@ class SegmentJobQueue {
 
   JobDependencies host_;
   double core_count_;
+  CostModel cost_model_;
   CostEstimator costs_;
   std::vector<WorkerSlot> encoder_slots_;
   std::list<JobExecution> encoder_jobs_;

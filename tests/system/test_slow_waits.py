@@ -69,7 +69,8 @@ def test_admitted_viewers_do_not_stall_when_most_encoders_fail(tmp_path):
 
 
 def test_shared_run_moves_to_an_idle_host_when_one_viewer_speeds_up(environment, tmp_path):
-    cluster = environment.start_cluster(2, {"encoder.simulated_cost": "sleep", "encoder.cores": 1})
+    # The cores fit two runs in 480p at normal speed.
+    cluster = environment.start_cluster(2, {"encoder.simulated_cost": "sleep", "encoder.cores": 1.65})
     film = make_synthetic_film(tmp_path / "Film.mkv", duration_s=2000, size_bytes=4_000_000)
     film_id = cluster.add_film(environment.start_swarm(film.path, throughput_ratio=900).torrent_path)
     host, idle_host = cluster.hosts

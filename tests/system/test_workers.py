@@ -12,6 +12,9 @@ import pytest
 
 from harness import run_command, wait_until
 
+# The cores fit one run in 1080p, which is therefore not split.
+ONE_RUN_CONFIG = {"encoder.simulated_cost": "sleep", "encoder.cores": 1.1, "encoder.verified_reads_only": True}
+
 
 def has_exited(process):
     try:
@@ -91,8 +94,7 @@ def crash_segment_until_next_is_saved(hosts, faulty_hosts):
 @pytest.mark.parametrize("host_count", [1, 3])
 def test_segment_that_always_crashes_its_encoder_is_damaged_and_passed_over(environment, synthetic_film, host_count):
     swarm = environment.start_swarm(synthetic_film.path, throughput_ratio=1000, rtt_ms=[1, 2])
-    config = {"encoder.simulated_cost": "sleep", "encoder.cores": 1, "encoder.verified_reads_only": True}
-    hosts = environment.start_cluster(host_count, config).hosts
+    hosts = environment.start_cluster(host_count, ONE_RUN_CONFIG).hosts
     viewing = hosts[0].open_viewing(hosts[0].add_film(swarm.torrent_path), rendition="1080p")
     assert crash_segment_until_next_is_saved(hosts, hosts) == 3
     assert viewing.request_segment(1).json()["error"] == "source_damaged"
@@ -102,8 +104,7 @@ def test_segment_that_always_crashes_its_encoder_is_damaged_and_passed_over(envi
 def start_full_fleet(environment, synthetic_film):
     """Return two hosts that have one run each, and the viewing at position 0."""
     swarm = environment.start_swarm(synthetic_film.path, throughput_ratio=1000, rtt_ms=[1, 2])
-    config = {"encoder.simulated_cost": "sleep", "encoder.cores": 1, "encoder.verified_reads_only": True}
-    cluster = environment.start_cluster(2, config)
+    cluster = environment.start_cluster(2, ONE_RUN_CONFIG)
     film_id = cluster.add_film(swarm.torrent_path)
     for position_s in (300, 0):
         viewing = cluster.hosts[0].open_viewing(film_id, position_s, "1080p")

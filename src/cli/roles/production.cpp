@@ -1,5 +1,6 @@
 #include "cli/roles/production.hpp"
 
+#include "encoder/cost_model.hpp"
 #include "indexing/indexing_status.hpp"
 #include "indexing/scan_service.hpp"
 #include "indexing/stored_film_indexes.hpp"
@@ -30,7 +31,7 @@ struct Production::Parts {
         scans(rpc, catalogue, indexes, source_manager, launcher),
         encoder_pool(loop, data_directory, launcher, ProcessPool::Kind::encoder),
         remux_pool(loop, data_directory, launcher, ProcessPool::Kind::remux),
-        queue({loop, sources, indexes, segments, launcher}, encoder_pool, remux_pool),
+        queue({loop, sources, indexes, segments, launcher}, encoder_pool, remux_pool, get_nominal_cost),
         jobs(rpc, catalogue, segments, source_manager, indexes, queue, launcher.get_profile()),
         remux_service(rpc, catalogue, queue, options.max_film_send_mbit_s * 1e6),
         servable_segments(rpc, membership, catalogue, source_manager, segments) {

@@ -21,8 +21,7 @@ FilmInfo make_film_info(const CoordinatedFleet& fleet, const FilmId& film) {
     info.renditions.push_back({.id = RenditionId("subtitles-0"), .kind = RenditionKind::subtitles});
   }
   if (const auto cost = fleet.encoders.decoding_costs.find(film); cost != fleet.encoders.decoding_costs.end()) {
-    // The size of picture for which the hosts expect that cost.
-    info.source_pixel_count = std::lround(1920 * 1080 * (1 + 1.5 * cost->second));
+    info.source_pixel_count = std::lround(cost->second / model_decoding_cost_per_pixel);
   }
   return info;
 }
@@ -77,7 +76,8 @@ CoordinatedFleet::Host::Host(CoordinatedFleet& fleet, TestFleet::Host& base)
       workers(loop, base.rpc->get_local_host(), fleet.encoders),
       launcher(loop, fleet.encoder_options_, ProfileId("profile")),
       sources(*base.rpc, swarm),
-      queue({loop, sources, *fleet.indexes_, base.segments, launcher}, workers.encoder_pool, workers.remux_pool),
+      queue({loop, sources, *fleet.indexes_, base.segments, launcher}, workers.encoder_pool, workers.remux_pool,
+            get_model_cost),
       jobs(*base.rpc, base.catalogue, base.segments, swarm, *fleet.indexes_, queue, launcher.get_profile()),
       coordination(loop, *base.rpc, base.membership, base.catalogue, base.segments, swarm, *fleet.indexes_, jobs,
                    fleet.options) {}

@@ -1,6 +1,5 @@
 #include "model_workers.hpp"
 
-#include "encoder/cost_model.hpp"
 #include "unit/cluster/test_fleet.hpp"
 
 namespace playhead {
@@ -13,6 +12,13 @@ constexpr double audio_cpu_s = 0.001;
 constexpr double maximum_cores_per_job = 2.4;
 
 }  // namespace
+
+double get_model_cost(const FilmInfo& film, const RenditionId& rendition) {
+  static const std::map<std::string, double> costs{{"source", 0.02}, {"1080p", 1}, {"720p", 0.55}, {"480p", 0.35}};
+  const auto found = costs.find(SubtitledVideo::parse_id(rendition).video.value);
+  const double decoding_cost = static_cast<double>(film.source_pixel_count) * model_decoding_cost_per_pixel;
+  return (found == costs.end() ? 0.25 : found->second) + (rendition == source_rendition ? 0 : decoding_cost);
+}
 
 std::vector<EncoderWorld::BegunSegment> EncoderWorld::list_starts(TimePoint since) const {
   std::vector<BegunSegment> starts;
@@ -42,12 +48,12 @@ Task<WorkerResult> ModelWorker::run_job(WorkerJob job, std::stop_token stop) {
   std::erase_if(transcodes, [](const RenditionId& id) { return !id.value.ends_with('p'); });
   // As in the simulated encoder, the cost of audio is part of the video's.
   const bool is_audio = key.track.rendition.value.starts_with("audio") || world.separate_ranges.contains(key);
-  cpu_s_ = is_audio ? audio_cpu_s : get_nominal_cost({}, key.track.rendition) * segment_duration_s;
+  cpu_s_ = is_audio ? audio_cpu_s : get_model_cost({}, key.track.rendition) * segment_duration_s;
   if (is_encoder_) {
     cpu_s_ += world.decoding_costs[key.track.film] * segment_duration_s + (is_start ? world.reposition_cpu_s : 0);
     world.begun_segments.push_back(begun);
     for (const RenditionId& other : transcodes | std::views::take(transcodes.size() - 1)) {
-      cpu_s_ += get_nominal_cost({}, other) * segment_duration_s;
+      cpu_s_ += get_model_cost({}, other) * segment_duration_s;
     }
   }
   std::exception_ptr interruption;

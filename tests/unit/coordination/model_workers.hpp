@@ -3,10 +3,16 @@
 #include <list>
 
 #include "encoder/worker_pool.hpp"
+#include "media/film_info.hpp"
 
 namespace playhead {
 
 inline constexpr std::int64_t source_bytes_per_segment = 1000;
+inline constexpr double model_decoding_cost_per_pixel = 1e-7;
+
+/// The cost model of these tests, in core-seconds per film second: 1, 0.55, 0.35 and 0.25 from 1080p to 360p, plus the
+/// decoding of `film.source_pixel_count`. Scenarios fill hosts exactly, so they must not depend on the calibration.
+double get_model_cost(const FilmInfo& film, const RenditionId& rendition);
 
 /// What the workers of a whole fleet have done, and the faults that they meet.
 struct EncoderWorld {
@@ -50,7 +56,7 @@ struct EncoderWorld {
 
 class ModelWorkers;
 
-/// Reads a job's source, and then spends the simulated encoder's cost on its host's cores.
+/// Reads a job's source, and then spends the time of get_model_cost() on its host's cores.
 class ModelWorker final : public Worker {
  public:
   ModelWorker(ModelWorkers& host, std::size_t slot, bool is_encoder)

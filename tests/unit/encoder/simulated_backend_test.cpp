@@ -1,5 +1,6 @@
 #include "core/cpu_time.hpp"
 #include "encoder/cost_model.hpp"
+#include "media/ladder.hpp"
 #include "support/error_matchers.hpp"
 #include "support/memory_source_reader.hpp"
 #include "support/uniform_film.hpp"
@@ -77,12 +78,12 @@ TEST_F(SimulatedBackendTest, OutputIsIndependentOfReadSizesCompanionsAndEarlierS
 TEST_F(SimulatedBackendTest, OnlyASuccessorCostsNoStartAndNoPreroll) {
   const auto encoder = backend->open_film(film.media, source);
   const auto other_film = backend->open_film(film.media, source);
-  EXPECT_NEAR(measure_overhead_s(*encoder, 1), 0.02 + 2 * 0.057, 1e-6);
+  EXPECT_NEAR(measure_overhead_s(*encoder, 1), 0.02 + 2 * 0.1755, 1e-6);
   EXPECT_NEAR(measure_overhead_s(*encoder, 2), 0, 1e-6);
   EXPECT_NEAR(measure_overhead_s(*encoder, 3), 0, 1e-6);
   EXPECT_NEAR(measure_overhead_s(*encoder, 4, low), 0.02, 1e-6);
   EXPECT_NEAR(measure_overhead_s(*other_film, 0, low), 0.02, 1e-6);
-  EXPECT_NEAR(measure_overhead_s(*encoder, 5, low), 0.02 + 2 * 0.057, 1e-6);
+  EXPECT_NEAR(measure_overhead_s(*encoder, 5, low), 0.02 + 2 * 0.1755, 1e-6);
 }
 
 TEST_F(SimulatedBackendTest, DoesNoWorkForAFrameWhoseBytesAreMissing) {
@@ -127,7 +128,35 @@ TEST_F(SimulatedBackendTest, RungsShareTheirDecodingAndAudioIsNotFree) {
   EXPECT_NEAR(compute_cost(0, {low, high}).frames_s - compute_cost(0, {high}).frames_s,
               get_rendition_cost(low).encoding_cost * weighted_duration_s, 1e-9);
   backend->open_film(film.media, source)->encode_segment(SegmentIndex(0), {audio}, recorder);
-  EXPECT_NEAR(recorder.serial_s, 0.016 * weighted_duration_s, 1e-6);
+  EXPECT_NEAR(recorder.serial_s, 0.022 * weighted_duration_s, 1e-6);
+}
+
+TEST(CostModel, IsWithinTenPercentOfTheCalibration) {
+  struct Measurement {
+    Rendition source;
+    /// The geometric mean of the two processors in journal/cost-model.md, from 1080p to 360p.
+    std::array<double, 4> costs;
+  };
+  const auto make_source = [](const char* codecs, int height, double mbit_s) {
+    return Rendition{.id = source_rendition,
+                     .bits_per_second = std::lround(mbit_s * 1e6),
+                     .codecs = codecs,
+                     .width = height * 16 / 9,
+                     .height = height,
+                     .video_range = height > 1080 ? VideoRange::pq : VideoRange::sdr};
+  };
+  for (const auto& [source, costs] : {Measurement{make_source("avc1", 1080, 0.5), {0.94, 0.59, 0.58, 0.41}},
+                                      Measurement{make_source("avc1", 1080, 8), {1.28, 0.84, 0.80, 0.62}},
+                                      Measurement{make_source("hvc1", 1080, 5), {1.50, 0.98, 0.98, 0.79}},
+                                      Measurement{make_source("hvc1", 2160, 16), {3.80, 2.84, 2.47, 2.28}}}) {
+    FilmInfo film{.renditions = build_video_ladder(source.width, source.height),
+                  .source_pixel_count = std::int64_t{source.width} * source.height};
+    film.renditions.push_back(source);
+    for (std::size_t index = 0; index < costs.size(); ++index) {
+      const double video_cost = get_nominal_cost(film, film.renditions[index].id) - get_nominal_cost(film, source.id);
+      EXPECT_NEAR(video_cost / costs.at(index), 1, 0.1) << source.bits_per_second << " bit/s, rung " << index;
+    }
+  }
 }
 
 TEST(CostModel, FactorIsUniformAroundTheTable) {

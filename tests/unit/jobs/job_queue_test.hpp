@@ -1,5 +1,6 @@
 #pragma once
 
+#include "encoder/cost_model.hpp"
 #include "encoder/worker/jobs.hpp"
 #include "jobs/segment_job_queue.hpp"
 #include "support/memory_source_reader.hpp"
@@ -33,7 +34,8 @@ struct JobQueueTest : RealTimeTest {
     remux_options.prestart_workers = false;
     remux_pool.emplace(loop, directory.get_path(), remux_launcher.emplace(loop, remux_options, profile),
                        ProcessPool::Kind::remux);
-    queue.emplace(JobDependencies{loop, local.sources, indexes, segments, *launcher}, *encoder_pool, *remux_pool);
+    queue.emplace(JobDependencies{loop, local.sources, indexes, segments, *launcher}, *encoder_pool, *remux_pool,
+                  get_nominal_cost);
   }
 
   SegmentJob make_job(std::int64_t index) const {
