@@ -9,6 +9,7 @@
 #include "sim/history/descriptions.hpp"
 #include "sim/threads/parallel.hpp"
 #include "sim/viewer/viewer_thread.hpp"
+#include "sim/workload/reachable_ranges.hpp"
 #include "store/source_chunks.hpp"
 
 namespace playhead::sim {
@@ -31,9 +32,8 @@ FleetOptions make_fleet_options(const BenchmarkOptions& options, const Workload&
   fleet.faults = workload.faults;
   fleet.seed = workload.seed;
   fleet.settings.insert(fleet.settings.begin(), {"log_level=debug", "encoder.backend=simulated"});
-  // No host may stay in the swarm of a film without viewers, or fetch from it. That of a kept film would be asked for
-  // the bytes that are left out.
-  fleet.optional_settings = {"source.fetch_without_viewers=false"};
+  // No host may stay in the swarm of a film without viewers, or fetch from it. A scan would read a kept film's zeros.
+  fleet.optional_settings = {"source.fetch_without_viewers=false", "encoder.scan_delay_s=31536000"};
   if (!std::ranges::all_of(workload.films, &FilmSpec::is_kept)) {
     fleet.optional_settings.emplace_back("swarm.linger_s=0");
   }
@@ -81,7 +81,20 @@ double estimate_disk_bytes(const Workload& workload, const Scale& scale) {
     }
     const double fetched_fraction = film.swarm.throughput_ratio * workload.duration_s / film.content.duration_s;
     const double fetched_bytes = std::min(1.0, fetched_fraction) * static_cast<double>(film.content.size_bytes);
-    size += film.presaved.empty() ? fetched_bytes * static_cast<double>(1 + get_copy_count(workload.hosts.count)) : 0;
+    const auto copy_count = static_cast<double>(1 + get_copy_count(workload.hosts.count));
+    size += film.presaved.empty() && !film.is_kept ? fetched_bytes * copy_count : 0;
+  }
+  std::map<std::size_t, IntervalSet<std::int64_t>> kept_ranges_s;
+  for (const ViewerSpec& viewer : workload.viewers) {
+    for (const Interval<double> range_s : list_reachable_ranges(viewer, workload.duration_s)) {
+      kept_ranges_s[viewer.film_index].insert({std::llround(range_s.begin), std::llround(range_s.end)});
+    }
+  }
+  for (const auto& [film_index, ranges_s] : kept_ranges_s) {
+    const FilmSpec& film = workload.films[film_index];
+    for (const Interval<std::int64_t> range_s : ranges_s) {
+      size += film.is_kept ? static_cast<double>(range_s.size()) * get_byte_rate(film, source_rendition, scale) : 0;
+    }
   }
   return size;
 }
@@ -214,6 +227,9 @@ class Benchmark {
       const TimePoint start_time = loop_.now();
       const FilmId id = co_await fleet_.get_admin_client().add_film(host->url, swarms_.make_metainfo(swarm));
       recorder_.record_event("film_ready", {{"film", id}, {"index_s", loop_.now() - start_time}});
+      if (workload_.films[film_index].is_kept) {
+        co_await fleet_.get_admin_client().wait_until_kept(host->url, id);
+      }
     }
     swarms_.set_online(swarm, !workload_.films[film_index].is_kept);
   }

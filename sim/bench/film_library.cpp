@@ -12,13 +12,6 @@ namespace {
 /// A swarm that has sent nothing for longer has not been asked, because even a delayed peer answers after 5.5 s.
 constexpr double max_swarm_silence_s = 6;
 
-/// Returns whether eviction or a fault can make the host's data unavailable.
-bool can_lose_data(const Workload& workload, int host_index) {
-  return workload.hosts.store_quota_bytes || std::ranges::any_of(workload.faults, [host_index](const Fault& fault) {
-           return fault.host.value_or(host_index) == host_index;
-         });
-}
-
 SwarmNetworkOptions make_swarm_options(const Split& split) {
   SwarmNetworkOptions options{.thread_count = std::clamp(static_cast<int>(list_allowed_cpus().size()) / 2, 2, 8)};
   if (split.is_enabled()) {
@@ -97,8 +90,7 @@ bool FilmLibrary::needs_film(std::size_t film_index, const Presaver& presaver) c
          (split_.is_host_part() && (may_store_source || !spec.presaved.empty()));
 }
 
-ByteSet FilmLibrary::list_stored_source(std::size_t film_index, const ReferenceFilm& reference,
-                                        const Presaver& presaver) const {
+ByteSet FilmLibrary::list_stored_source(std::size_t film_index, const ReferenceFilm& reference) const {
   const ViewedFilm& film = viewed_films_[film_index];
   ByteSet bytes;
   if (workload_.has_presaved_source) {
@@ -109,24 +101,15 @@ ByteSet FilmLibrary::list_stored_source(std::size_t film_index, const ReferenceF
   if (!workload_.films[film_index].is_kept) {
     return bytes;
   }
-  std::map<RenditionId, SegmentSet> durable = film.presaved;
-  for (auto& [rendition, segments] : durable) {
-    const TrackKey track{film.id, reference.get_profile(), rendition};
-    for (const SegmentShard& shard :
-         list_shards(track, {SegmentIndex(0), SegmentIndex(film.timeline.get_segment_count())})) {
-      if (std::ranges::any_of(presaver.list_replica_hosts({track, shard.get_range().begin}),
-                              [this](const FleetHost* host) { return can_lose_data(workload_, host->index); })) {
-        segments.erase(shard.get_range());
-      }
-    }
+  for (const ByteRange range : reference.get_indexed_bytes()) {
+    bytes.insert(range);
   }
   for (const ViewerSpec* viewer : films_[film_index].viewers) {
-    for (const auto& [rendition, range_s] : list_reachable_ranges(*viewer, workload_.duration_s)) {
+    for (const Interval<double> range_s : list_reachable_ranges(*viewer, workload_.duration_s)) {
       const SegmentRange segments{film.timeline.find_segment(range_s.begin),
                                   film.timeline.find_segment(range_s.end) + 1};
-      for (const SegmentRange range : durable[rendition].find_gaps(segments)) {
-        bytes.insert(reference.get_source_range(range));
-      }
+      bytes.insert(reference.get_source_range(segments));
+      bytes.insert(reference.get_read_range(segments));
     }
   }
   return bytes;
@@ -155,11 +138,8 @@ void FilmLibrary::prepare_film(std::size_t film_index, const Presaver& presaver)
                                 spec.swarm.is_unconditional() ? spec.swarm.throughput_ratio : 0});
   }
   presaver.presave_film(film, reference);
-  ByteSet presaved_source =
-      presaver.presave_source(film.id, *reference.get_source(), list_stored_source(film_index, reference, presaver));
-  if (spec.is_kept) {
-    presaved_source.insert({0, spec.content.size_bytes});
-  }
+  const ByteSet presaved_source = presaver.presave_source(film.id, *reference.get_source(),
+                                                          list_stored_source(film_index, reference), spec.is_kept);
   if (const std::optional<SwarmIndex> swarm = films_[film_index].swarm) {
     for (const ByteRange range : presaved_source) {
       swarms_.mark_delivered(*swarm, range);

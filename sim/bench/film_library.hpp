@@ -46,9 +46,9 @@ class FilmLibrary {
 
   double compute_floor_s(const Film& film, const RenditionId& rendition, SegmentIndex index) const;
   bool needs_film(std::size_t film_index, const Presaver& presaver) const;
-  /// Returns the source bytes that the fleet holds at the start. Of a kept film, these are only the bytes of the
-  /// segments that the fleet may have to make for its viewers.
-  ByteSet list_stored_source(std::size_t film_index, const ReferenceFilm& reference, const Presaver& presaver) const;
+  /// Returns the source bytes that the fleet holds at the start. Of a kept film, these are only the bytes that its
+  /// index and its viewers can depend on.
+  ByteSet list_stored_source(std::size_t film_index, const ReferenceFilm& reference) const;
 
   const Workload& workload_;
   const Split& split_;

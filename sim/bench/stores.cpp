@@ -7,6 +7,18 @@
 namespace playhead::sim {
 namespace {
 
+/// Each file must have two parts: a header, and zeros, which become a hole.
+class SparseDisk final : public UnsyncedDisk {
+ public:
+  void write_file(const std::filesystem::path& path, Parts parts) override {
+    Disk::write_file(path, {*parts.begin()});
+    std::filesystem::resize_file(path, parts.begin()->size() + std::rbegin(parts)->size());
+  }
+};
+
+UnsyncedDisk unsynced_disk;
+SparseDisk sparse_disk;
+
 void record_segments(Recorder& recorder, std::string_view event, int host_index, const SegmentKeySet& keys) {
   for (Json& fields : keys.describe_tracks()) {
     fields["host_index"] = host_index;
@@ -20,10 +32,10 @@ std::vector<const FleetHost*> select_local_hosts(std::vector<const FleetHost*> h
 }
 
 void write_copies(const SegmentKey& key, const std::function<Bytes()>& make_bytes,
-                  const std::vector<const FleetHost*>& replica_hosts) {
+                  const std::vector<const FleetHost*>& replica_hosts, Disk& disk = unsynced_disk) {
   for (const FleetHost* replica_host : replica_hosts) {
     if (replica_host == replica_hosts.front()) {
-      presave_segment(replica_host->data_directory, key, make_bytes());
+      SegmentFiles(replica_host->data_directory, disk).write_segment(key, attach_checksum(key, make_bytes()));
       continue;
     }
     const std::filesystem::path path = SegmentFiles(replica_host->data_directory).get_path(key);
@@ -48,7 +60,8 @@ Presaver::Presaver(const Fleet& fleet, bool is_isolated, Recorder& recorder)
 void Presaver::presave_film(const ViewedFilm& film, const ReferenceFilm& reference) const {
   std::map<int, SegmentKeySet> saved;
   const auto presave_shard = [&](const TrackKey& track, SegmentRange range) {
-    const std::vector<const FleetHost*> replica_hosts = select_local_hosts(list_replica_hosts({track, range.begin}));
+    const std::vector<const FleetHost*> replica_hosts =
+        select_local_hosts(rank_storage_hosts(SegmentShard({track, range.begin}).get_rendezvous_key(), replica_count));
     for (SegmentIndex index = range.begin; index < range.end; ++index) {
       write_copies({track, index}, [&] { return reference.make_segment(track.rendition, index); }, replica_hosts);
     }
@@ -68,23 +81,25 @@ void Presaver::presave_film(const ViewedFilm& film, const ReferenceFilm& referen
   }
 }
 
-ByteSet Presaver::presave_source(const FilmId& film, SourceReader& content, const ByteSet& ranges) const {
+ByteSet Presaver::presave_source(const FilmId& film, SourceReader& content, const ByteSet& ranges, bool is_kept) const {
+  static const Bytes zeros(std::string(source_chunk_size, '\0'));
   const std::vector<const FleetHost*> library_hosts = list_local_library_hosts(film);
   const TrackKey track = make_source_track({film}, std::nullopt, content.get_size());
   ByteSet saved;
-  for (const ByteRange range : ranges) {
-    const SegmentRange chunks = find_source_chunks(range);
-    for (SegmentIndex index = chunks.begin; index < chunks.end; ++index) {
-      if (const ByteRange chunk = get_source_chunk_range({index, index + 1}, content.get_size());
-          !saved.contains(chunk)) {
-        saved.insert(chunk);
-        const auto read_chunk = [&] {
-          std::string bytes(chunk.size(), '\0');
-          content.read(chunk.begin, bytes);
-          return Bytes(std::move(bytes));
-        };
-        write_copies({track, index}, read_chunk, library_hosts);
+  for (SegmentIndex index; index < find_source_chunks({0, content.get_size()}).end; ++index) {
+    const ByteRange chunk = get_source_chunk_range({index, index + 1}, content.get_size());
+    const bool is_needed = ranges.find_gaps(chunk) != std::vector{chunk};
+    const auto make_chunk = [&] {
+      if (!is_needed) {
+        return zeros.slice(0, chunk.size());
       }
+      std::string bytes(chunk.size(), '\0');
+      content.read(chunk.begin, bytes);
+      return Bytes(std::move(bytes));
+    };
+    if (is_needed || is_kept) {
+      saved.insert(chunk);
+      write_copies({track, index}, make_chunk, library_hosts, is_needed ? unsynced_disk : sparse_disk);
     }
   }
   return saved;
@@ -92,10 +107,6 @@ ByteSet Presaver::presave_source(const FilmId& film, SourceReader& content, cons
 
 const FleetHost& Presaver::find_owner(const FilmId& film) const {
   return *hosts_.at(placement_.rank_hosts(film.value, 1).at(0));
-}
-
-std::vector<const FleetHost*> Presaver::list_replica_hosts(const SegmentKey& key) const {
-  return rank_storage_hosts(SegmentShard(key).get_rendezvous_key(), replica_count);
 }
 
 std::vector<const FleetHost*> Presaver::list_local_library_hosts(const FilmId& film) const {

@@ -17,11 +17,10 @@ class Presaver {
   /// Writes the film's presaved segments to their local replica_hosts, or to every host if they are isolated, and
   /// records `presaved`. The copies of a segment are hard links to one file.
   void presave_film(const ViewedFilm& film, const ReferenceFilm& reference) const;
-  /// Writes the source chunks that cover `ranges` to their local library hosts. Returns the bytes that the fleet then
-  /// has.
-  ByteSet presave_source(const FilmId& film, SourceReader& content, const ByteSet& ranges) const;
+  /// Writes the source chunks that cover `ranges` to their local library hosts. If the film `is_kept`, each other chunk
+  /// is a sparse file of zeros with a valid checksum. Returns the bytes of the chunks that the fleet then has.
+  ByteSet presave_source(const FilmId& film, SourceReader& content, const ByteSet& ranges, bool is_kept) const;
   const FleetHost& find_owner(const FilmId& film) const;
-  std::vector<const FleetHost*> list_replica_hosts(const SegmentKey& key) const;
   std::vector<const FleetHost*> list_local_library_hosts(const FilmId& film) const;
 
  private:

@@ -7,6 +7,24 @@
 namespace playhead::sim {
 namespace {
 
+/// Adds the bytes that it reads to `read_bytes`.
+MediaIndex index_film(SourceReader& film, ByteSet& read_bytes) {
+  struct Reader final : SourceReader {
+    Reader(SourceReader& source, ByteSet& bytes) : source(source), bytes(bytes) {}
+
+    std::int64_t get_size() const override { return source.get_size(); }
+    std::size_t read(std::int64_t offset, std::span<char> buffer) override {
+      const std::size_t size = source.read(offset, buffer);
+      bytes.insert({offset, offset + static_cast<std::int64_t>(size)});
+      return size;
+    }
+
+    SourceReader& source;
+    ByteSet& bytes;
+  } reader(film, read_bytes);
+  return build_media_index(reader);
+}
+
 std::vector<double> list_segment_starts_s(const MediaIndex& media) {
   const Timeline& timeline = media.info.timeline;
   std::vector<double> starts_s;
@@ -31,7 +49,7 @@ ReferenceFilm::ReferenceFilm(const ContentSpec& content, const ReferenceOptions&
     : backend_options_{.name = "simulated", .simulated_byte_divisor = options.byte_divisor, .simulated_cost = "skip"},
       binary_(options.binary),
       source_(std::make_shared<SyntheticFilm>(content)),
-      index_(build_media_index(*source_)),
+      index_(index_film(*source_, indexed_bytes_)),
       own_timeline_(*source_, list_segment_starts_s(index_)),
       timeline_(binary_ && binary_->has_uniform_timeline()
                     ? SegmentTimeline(*source_, list_uniform_starts_s(own_timeline_.get_duration_s()))

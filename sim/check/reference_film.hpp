@@ -32,6 +32,8 @@ class ReferenceFilm {
   ByteRange get_source_range(SegmentRange segments) const;
   /// Returns the bytes that this build reads for `segments`.
   ByteRange get_read_range(SegmentRange segments) const;
+  /// Returns the bytes that this build reads to index the film.
+  const ByteSet& get_indexed_bytes() const { return indexed_bytes_; }
   /// Returns the time of start, pre-roll and encoding on four idle cores. For another build's timeline, it is that of
   /// this build's segment at the same position.
   double compute_encode_floor_s(const RenditionId& rendition, SegmentIndex index) const;
@@ -40,6 +42,7 @@ class ReferenceFilm {
   BackendOptions backend_options_;
   std::shared_ptr<const ReferenceBinary> binary_;
   std::shared_ptr<SyntheticFilm> source_;
+  ByteSet indexed_bytes_;
   MediaIndex index_;
   /// The timeline of `index_`.
   SegmentTimeline own_timeline_;

@@ -24,19 +24,30 @@ Task<std::optional<double>> AdminClient::read_metric(std::string url, std::strin
 }
 
 Task<FilmId> AdminClient::add_film(std::string url, std::string metainfo) {
+  const HttpRequest request{
+      "POST", url + "/v1/films", {{"Content-Type", "application/x-bittorrent"}}, std::move(metainfo)};
+  const auto id = (co_await call_api(request, loop_.now() + index_timeout)).at("film_id").get<FilmId>();
+  co_await wait_for_film_state(std::move(url), id, "/state", "ready");
+  co_return id;
+}
+
+Task<> AdminClient::wait_until_kept(std::string url, FilmId id) {
+  return wait_for_film_state(std::move(url), std::move(id), "/source/state", "kept");
+}
+
+Task<> AdminClient::wait_for_film_state(std::string url, FilmId id, std::string pointer, std::string state) {
   const TimePoint start_time = loop_.now();
   const TimePoint deadline = start_time + index_timeout;
-  Json film = co_await call_api(
-      {"POST", url + "/v1/films", {{"Content-Type", "application/x-bittorrent"}}, std::move(metainfo)}, deadline);
-  const auto id = film.at("film_id").get<FilmId>();
-  while (film.value("state", "") != "ready") {
+  while (true) {
+    const Json film = co_await call_api({.target = fmt::format("{}/v1/films/{}", url, id)}, deadline);
+    if (film.value(Json::json_pointer(pointer), "") == state) {
+      co_return;
+    }
     if (film.value("state", "") == "failed" || loop_.now() > deadline) {
-      throw Error(ErrorCode::internal, "a film was not indexed: " + dump_json(film));
+      throw Error(ErrorCode::internal, fmt::format("a film did not become {}: {}", state, dump_json(film)));
     }
     co_await loop_.sleep_for(std::max<Duration>(25ms, (loop_.now() - start_time) / 40));
-    film = co_await call_api({.target = fmt::format("{}/v1/films/{}", url, id)}, deadline);
   }
-  co_return id;
 }
 
 Task<> AdminClient::retire_host(std::string url, HostId host) {

@@ -13,10 +13,13 @@ class AdminClient {
   Task<std::optional<double>> read_metric(std::string url, std::string name);
   /// Returns the film's id once the film is indexed.
   Task<FilmId> add_film(std::string url, std::string metainfo);
+  Task<> wait_until_kept(std::string url, FilmId id);
   /// Returns once `host` can be switched off.
   Task<> retire_host(std::string url, HostId host);
 
  private:
+  /// Returns once the member of the film's description at the JSON pointer `pointer` equals `state`.
+  Task<> wait_for_film_state(std::string url, FilmId id, std::string pointer, std::string state);
   /// Retries until `deadline`.
   Task<Json> call_api(HttpRequest request, TimePoint deadline);
   Task<HttpResponse> send_request(HttpRequest request, Duration timeout);

@@ -5,14 +5,8 @@
 
 namespace playhead::sim {
 
-/// A part of a film, in seconds, that a viewer can play or the fleet can encode ahead of it. It may exceed the film.
-struct ReachableRange {
-  RenditionId rendition;
-  Interval<double> range_s;
-};
-
-/// Returns ranges that contain every position of `viewer` in a run of `duration_s`, however long its waits take and
-/// whichever starts the host chooses within their tolerances.
-std::vector<ReachableRange> list_reachable_ranges(const ViewerSpec& viewer, double duration_s);
+/// Returns ranges of film seconds that contain every segment that `viewer` can request in a run of `duration_s`,
+/// however long its waits take and whichever starts the host chooses within their tolerances. They may exceed the film.
+std::vector<Interval<double>> list_reachable_ranges(const ViewerSpec& viewer, double duration_s);
 
 }  // namespace playhead::sim
