@@ -1,6 +1,7 @@
 #include "media/mp4_fragment.hpp"
 
 #include <bit>
+#include <functional>
 
 #include "core/byte_order.hpp"
 
@@ -46,6 +47,28 @@ std::string encode_run(const TrackRun& run, const RunEntry& defaults, std::size_
     }
   }
   return encode_box("trun", content);
+}
+
+bool begins_with_fragment(std::string_view bytes) {
+  return bytes.size() >= first_run_offset && bytes.substr(4, 4) == "moof";
+}
+
+/// Replaces `field` by `edit` of its value, in each entry of the first fragment's runs that has it.
+void edit_run_entries(std::string& bytes, std::uint32_t field,
+                      const std::function<std::uint32_t(std::uint32_t)>& edit) {
+  const std::size_t end = std::min<std::size_t>(parse_integer<4>(bytes, 0), bytes.size());
+  for (std::size_t offset = first_run_offset; offset + run_header_size <= end;) {
+    const std::size_t size = std::clamp<std::size_t>(parse_integer<4>(bytes, offset), run_header_size, end - offset);
+    const std::uint32_t fields = parse_integer<4>(bytes, offset + box_header_size) &
+                                 (duration_field | size_field | flags_field | composition_offset_field);
+    const std::size_t entry_size = 4UL * std::popcount(fields);
+    for (std::size_t entry = run_header_size; (fields & field) != 0 && entry + entry_size <= size;
+         entry += entry_size) {
+      const std::size_t field_offset = offset + entry + 4UL * std::popcount(fields & (field - 1));
+      bytes.replace(field_offset, 4, encode_integer<4>(edit(parse_integer<4>(bytes, field_offset))));
+    }
+    offset += size;
+  }
 }
 
 }  // namespace
@@ -153,22 +176,19 @@ std::string prepend_to_first_sample(std::string_view bytes, std::string_view dat
 }
 
 void set_decoding_times(std::string& bytes, std::int64_t decoding_time) {
-  if (bytes.size() < first_run_offset || bytes.compare(4, 4, "moof") != 0) {
-    return;
+  if (begins_with_fragment(bytes)) {
+    bytes.replace(default_duration_offset, 4, encode_integer<4>(0));
+    bytes.replace(decoding_time_offset, 8, encode_integer<8>(decoding_time));
+    edit_run_entries(bytes, duration_field, [](std::uint32_t) { return 0; });
   }
-  bytes.replace(default_duration_offset, 4, encode_integer<4>(0));
-  bytes.replace(decoding_time_offset, 8, encode_integer<8>(decoding_time));
-  const std::size_t end = std::min<std::size_t>(parse_integer<4>(bytes, 0), bytes.size());
-  for (std::size_t offset = first_run_offset; offset + run_header_size <= end;) {
-    const std::size_t size = std::clamp<std::size_t>(parse_integer<4>(bytes, offset), run_header_size, end - offset);
-    if (const auto fields = parse_integer<4>(bytes, offset + box_header_size); (fields & duration_field) != 0) {
-      const std::size_t entry_size =
-          4UL * std::popcount(fields & (duration_field | size_field | flags_field | composition_offset_field));
-      for (std::size_t entry = run_header_size; entry + entry_size <= size; entry += entry_size) {
-        bytes.replace(offset + entry, 4, encode_integer<4>(0));
-      }
-    }
-    offset += size;
+}
+
+void delay_decoding_times(std::string& bytes, std::int32_t delay) {
+  if (begins_with_fragment(bytes)) {
+    const std::uint64_t decoding_time = std::uint64_t{parse_integer<4>(bytes, decoding_time_offset)} << 32 |
+                                        parse_integer<4>(bytes, decoding_time_offset + 4);
+    bytes.replace(decoding_time_offset, 8, encode_integer<8>(decoding_time + delay));
+    edit_run_entries(bytes, composition_offset_field, [delay](std::uint32_t offset) { return offset - delay; });
   }
 }
 

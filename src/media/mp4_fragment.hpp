@@ -57,4 +57,8 @@ std::string prepend_to_first_sample(std::string_view bytes, std::string_view dat
 /// `decoding_time` and no duration. Any other input is valid too.
 void set_decoding_times(std::string& bytes, std::int64_t decoding_time);
 
+/// Like set_decoding_times(), but makes each decoding time later by `delay`, and keeps the presentation times. Every
+/// run must have composition offsets.
+void delay_decoding_times(std::string& bytes, std::int32_t delay);
+
 }  // namespace playhead

@@ -16,6 +16,16 @@ std::int64_t get_hidden_decoding_time(const Timeline& timeline, SegmentIndex fir
 
 }  // namespace
 
+Bytes select_all_frames(const Bytes& segment, const Timeline& timeline) {
+  const Bytes selected = select_positive_offsets(segment);
+  if (selected.size() == segment.size()) {
+    return segment;
+  }
+  std::string bytes(selected.view());
+  delay_decoding_times(bytes, static_cast<std::int32_t>(get_decoding_lead(get_video_timescale(timeline))));
+  return Bytes(std::move(bytes));
+}
+
 std::string_view get_filler_data(std::string_view codec) {
   using namespace std::string_view_literals;
   if (codec == "h264" || codec.starts_with("avc")) {

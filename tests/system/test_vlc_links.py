@@ -11,7 +11,6 @@ def host(environment):
     return environment.start_host({"encoder.backend": "x264"})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="VLC gets the fragments that omit corrupt frames")
 def test_vlc_gets_the_frames_between_a_hole_and_the_next_keyframe(environment, host, tmp_path):
     path = make_source_film(tmp_path / "film.mp4", 12, "-g 96")
     options = "-v error -select_streams v -show_entries packet=size,pos -of csv=p=0"

@@ -23,6 +23,9 @@ Bytes format_segment(const SegmentRequest& request, const Bytes& stored, const S
   if (!format.parameter_sets.empty()) {
     return Bytes(prepend_to_first_sample(stored.view(), format.parameter_sets));
   }
+  if (format.needs_all_frames) {
+    return select_all_frames(stored, request.film->info.timeline);
+  }
   Bytes segment = format.needs_positive_offsets ? select_positive_offsets(stored) : stored;
   if (!format.hidden.contains(request.key.index)) {
     return segment;

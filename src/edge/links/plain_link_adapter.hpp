@@ -18,6 +18,8 @@ inline constexpr Duration link_progress_timeout = 60s;
 struct SourceFormat {
   /// This also marks the player as libavformat, which requests its tracks in step and skips an incomplete response.
   bool needs_positive_offsets = false;
+  /// See select_all_frames().
+  bool needs_all_frames = false;
   /// The first segments of the response, which are decoded but not shown.
   SegmentRange hidden;
   /// Set for several audio segments in one response, where no redirect can replace a single damaged one with silence.

@@ -34,7 +34,8 @@ PlayerTraits identify_player(const HttpRequest& request) {
             .reads_start_from_link_file = true,
             .can_switch = false,
             .follows_redirect_after_seek = false,
-            .ends_track_after_refusals = true};
+            .ends_track_after_refusals = true,
+            .conceals_corrupt_frames = true};
   }
   const bool is_mpv = user_agent.starts_with("libmpv") || user_agent.starts_with("mpv ");
   const bool is_ffmpeg = user_agent.starts_with("Lavf/");

@@ -38,6 +38,8 @@ struct PlayerTraits {
   bool ends_track_after_refusals = false;
   /// By default, libavformat ends a file where its response is cut short. mpv enables its option `reconnect`.
   bool resumes_file = true;
+  /// VLC's decoders do, whereas a browser ends playback at a corrupt frame.
+  bool conceals_corrupt_frames = false;
   /// Chromium's decoders cannot start at a recovery point.
   bool is_chromium = false;
   /// Chromium's own HLS player switches between variants with different video codecs, and then fails.
