@@ -23,6 +23,13 @@ enum class VideoRange { sdr, pq, hlg };
 // NOLINTNEXTLINE(modernize-avoid-c-arrays,modernize-type-traits,modernize-use-ranges)
 NLOHMANN_JSON_SERIALIZE_ENUM(VideoRange, {{VideoRange::sdr, "SDR"}, {VideoRange::pq, "PQ"}, {VideoRange::hlg, "HLG"}})
 
+enum class HdrFormat { none, hdr10, hlg, dolby_vision };
+// NOLINTNEXTLINE(modernize-avoid-c-arrays,modernize-type-traits,modernize-use-ranges)
+NLOHMANN_JSON_SERIALIZE_ENUM(HdrFormat, {{HdrFormat::none, ""},
+                                         {HdrFormat::hdr10, "HDR10"},
+                                         {HdrFormat::hlg, "HLG"},
+                                         {HdrFormat::dolby_vision, "Dolby Vision"}})
+
 /// One output track. Video and audio are fMP4 with an init segment; subtitles are WebVTT without one.
 struct Rendition {
   RenditionId id;
@@ -67,6 +74,16 @@ struct Rendition {
   bool is_copy() const { return is_copied_audio || id == source_rendition; }
   bool is_transcode() const { return kind == RenditionKind::video && id != source_rendition; }
   bool is_alternate_audio() const { return !stereo_rendition.value.empty(); }
+  HdrFormat get_hdr_format() const {
+    // The codec strings of Dolby Vision begin with "dvh1" or "dav1".
+    if (codecs.starts_with('d') || supplemental_codecs.starts_with('d')) {
+      return HdrFormat::dolby_vision;
+    }
+    if (video_range == VideoRange::sdr) {
+      return HdrFormat::none;
+    }
+    return video_range == VideoRange::pq ? HdrFormat::hdr10 : HdrFormat::hlg;
+  }
 
   /// Whether playback can begin without this track. A video segment is saved with the default audio, but never waits
   /// for an optional track.
@@ -122,7 +139,13 @@ struct FilmInfo {
   std::vector<Rendition> alternate_audio;
   /// Why the video cannot be transcoded; empty if it can. A film that has `source_rendition` then lists no ladder.
   std::string transcode_refusal;
+  /// That of the file's video, if no `source_rendition` states it. Use get_hdr_format().
+  HdrFormat file_hdr_format = HdrFormat::none;
 
+  HdrFormat get_hdr_format() const {
+    const Rendition* source = find_rendition(source_rendition);
+    return source != nullptr ? source->get_hdr_format() : file_hdr_format;
+  }
   /// For the id of a SubtitledVideo, it returns the plain transcode, which differs only in its id.
   const Rendition* find_rendition(const RenditionId& id) const {
     for (const std::vector<Rendition>* list : {&renditions, &alternate_audio}) {
@@ -172,6 +195,6 @@ struct FilmInfo {
   }
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FilmInfo, timeline, renditions, chapters, title, source_pixel_count,
-                                                alternate_audio, transcode_refusal)
+                                                alternate_audio, transcode_refusal, file_hdr_format)
 
 }  // namespace playhead

@@ -26,20 +26,6 @@ std::string describe_resolution(const FilmInfo& info) {
   return fmt::format("{}p", std::lround(height));
 }
 
-std::string describe_hdr(const FilmInfo& info) {
-  const Rendition* const source = info.find_rendition(source_rendition);
-  if (source == nullptr) {
-    return "";
-  }
-  if (source->codecs.starts_with("dv") || source->supplemental_codecs.starts_with("dv")) {
-    return "Dolby Vision";
-  }
-  if (source->video_range == VideoRange::sdr) {
-    return "";
-  }
-  return source->video_range == VideoRange::pq ? "HDR10" : "HLG";
-}
-
 std::string describe_sound(const FilmInfo& info) {
   int channel_count = std::ranges::count(info.renditions, RenditionKind::audio, &Rendition::kind) > 0 ? 2 : 0;
   for (const Rendition& audio : info.alternate_audio) {
@@ -68,7 +54,7 @@ void to_json(Json& output, const ReleaseFormat& format) {
 }
 
 ReleaseFormat describe_release(const FilmInfo& info) {
-  return {describe_resolution(info), describe_hdr(info), describe_sound(info)};
+  return {describe_resolution(info), Json(info.get_hdr_format()).get<std::string>(), describe_sound(info)};
 }
 
 }  // namespace playhead

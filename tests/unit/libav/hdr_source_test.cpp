@@ -7,6 +7,7 @@
 #include "core/byte_order.hpp"
 #include "core/file.hpp"
 #include "media/mp4_fragment.hpp"
+#include "media/release/release_format.hpp"
 #include "support/error_matchers.hpp"
 #include "unit/libav/film_mutations.hpp"
 
@@ -309,6 +310,27 @@ TEST_F(HdrFilmTest, WithoutARecordOnlyDolbyVision5RefusesTranscodes) {
     for (const char* file_name : {"film.mp4", "film.mkv", "film.ts", "film.hevc"}) {
       EXPECT_EQ(IndexedFilm(workspace.get_path(file_name)).media.info.transcode_refusal.empty(), profile != 5)
           << profile << ' ' << file_name;
+    }
+  }
+}
+
+TEST_F(HdrFilmTest, ReleaseWithoutSourceIsLabelledWithItsHdrFormat) {
+  const std::vector<std::pair<HdrKind, std::string>> cases{
+      {{.options = hevc}, ""},
+      {{.options = hdr10}, "HDR10"},
+      {{.options = hevc + hlg_labels}, "HLG"},
+      {{.options = hevc, .dolby_vision_profile = 5, .has_dolby_vision_record = false}, "Dolby Vision"}};
+  for (const auto& [kind, expected] : cases) {
+    workspace.run_command("rm -f film.* plain.hevc");
+    generate_films(kind);
+    // Only the bitstream of `uncued.mkv` has colour labels.
+    workspace.run_command(
+        "ffmpeg -v error -i film.mp4 -c copy film.ts && mkvmerge -q -o uncued.mkv --no-cues "
+        "--colour-transfer-characteristics 0:2 film.ts");
+    for (const char* file_name : {"film.ts", "uncued.mkv"}) {
+      const FilmInfo info = IndexedFilm(workspace.get_path(file_name)).media.info;
+      ASSERT_EQ(info.find_rendition(source_rendition), nullptr) << file_name;
+      EXPECT_EQ(describe_release(Json(info).get<FilmInfo>()).hdr, expected) << file_name;
     }
   }
 }

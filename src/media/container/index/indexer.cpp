@@ -161,6 +161,8 @@ MediaIndex build_media_index(SourceReader& source, const std::string& correction
       info.renditions.clear();
     }
     info.renditions.push_back(*remuxed);
+  } else {
+    info.file_hdr_format = probe_hdr_format(demuxer);
   }
   info.renditions.insert(info.renditions.end(), audio_renditions.begin(), audio_renditions.end());
   info.chapters = list_chapters(demuxer, state.layout, info.timeline);

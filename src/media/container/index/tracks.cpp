@@ -1,6 +1,7 @@
 #include "media/container/index/tracks.hpp"
 
 #include "media/container/demux/ebml_reader.hpp"
+#include "media/container/hdr_metadata.hpp"
 #include "media/container/index/matroska_scan.hpp"
 #include "media/ladder.hpp"
 #include "media/language.hpp"
@@ -33,23 +34,29 @@ void check_frame_size(const AVCodecParameters& codec, std::int64_t display_width
   }
 }
 
+/// Returns a decoder that has the format of the first frame, or null if opening the container has already probed that.
+CodecContext decode_first_frame(Demuxer& demuxer) {
+  if (!demuxer.has_framed_packets()) {
+    return nullptr;
+  }
+  CodecContext decoder = open_probing_decoder(demuxer.get_video_stream());
+  demuxer.seek_to_start();
+  const Packet packet = demuxer.read_video_packet();
+  if (!decoder || !packet) {
+    return nullptr;
+  }
+  // A damaged frame still sets the decoder's format.
+  avcodec_send_packet(decoder.get(), packet.get());
+  return decoder;
+}
+
 /// Returns the container's sample aspect ratio, or else that of the first frame. The numerator is 0 if neither has one.
 AVRational probe_pixel_aspect(Demuxer& demuxer) {
   const AVStream& stream = demuxer.get_video_stream();
   const AVRational stated =
       stream.sample_aspect_ratio.num > 0 ? stream.sample_aspect_ratio : stream.codecpar->sample_aspect_ratio;
-  if (stated.num > 0 || !demuxer.has_framed_packets()) {
-    return stated;
-  }
-  const CodecContext decoder = open_probing_decoder(stream);
-  demuxer.seek_to_start();
-  const Packet packet = demuxer.read_video_packet();
-  if (!decoder || !packet) {
-    return stated;
-  }
-  // A damaged frame still sets the decoder's format.
-  avcodec_send_packet(decoder.get(), packet.get());
-  return decoder->sample_aspect_ratio;
+  const CodecContext decoder = stated.num > 0 ? nullptr : decode_first_frame(demuxer);
+  return decoder ? decoder->sample_aspect_ratio : stated;
 }
 
 }  // namespace
@@ -99,6 +106,15 @@ std::vector<Rendition> list_video_renditions(Demuxer& demuxer) {
   const auto width = static_cast<int>(display_width);
   return get_orientation(stream).is_transposed ? build_video_ladder(codec.height, width)
                                                : build_video_ladder(width, codec.height);
+}
+
+HdrFormat probe_hdr_format(Demuxer& demuxer) {
+  const AVStream& stream = demuxer.get_video_stream();
+  const AVColorTransferCharacteristic stated = stream.codecpar->color_trc;
+  const CodecContext decoder = is_high_dynamic_range(stated) ? nullptr : decode_first_frame(demuxer);
+  Rendition video;
+  describe_dynamic_range(stream, *Frame(av_frame_alloc()), {.transfer = decoder ? decoder->color_trc : stated}, video);
+  return video.get_hdr_format();
 }
 
 std::vector<Chapter> list_chapters(const Demuxer& demuxer, const SourceLayout& layout, const Timeline& timeline) {

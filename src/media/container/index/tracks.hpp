@@ -11,6 +11,8 @@ void check_video_stream(const Demuxer& demuxer);
 
 /// Returns the ladder. May move the read position of `demuxer`. Throws ErrorCode::unsupported_media, naming the size.
 std::vector<Rendition> list_video_renditions(Demuxer& demuxer);
+/// Returns the format that the container or the first frame states.
+HdrFormat probe_hdr_format(Demuxer& demuxer);
 
 /// Throws ErrorCode::unsupported_media, naming `codec`.
 [[noreturn]] void throw_unsupported_codec(const Demuxer& demuxer, const AVCodecParameters& codec);
