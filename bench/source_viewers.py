@@ -1,8 +1,9 @@
-"""Times `source` of a kept film on one host: cold seeks, and many viewers at distinct positions.
+"""Times `source` of a kept film: cold seeks, and many viewers of one host at distinct positions.
 
     PYTHONPATH=bench:tests/system python3 bench/source_viewers.py FILM --viewer-count 500
 
-A FILM that does not exist is written first. PLAYHEAD_BIN_DIR selects the build.
+A FILM that does not exist is written first, as MP4 if that is its suffix. PLAYHEAD_BIN_DIR selects the build.
+In a fleet, the hosts share --server-cores equally, and the viewers use a host that has no copy of the film, if any.
 """
 
 import argparse
@@ -128,20 +129,41 @@ def write_film(path: Path, kind: str, duration_s: int) -> None:
     run_command(*ffmpeg, *CLIP_OPTIONS[kind].split(), "-t", str(CLIP_DURATION_S), clip)
     run_command(*ffmpeg, *f"-i anoisesrc=r=48000:d={duration_s} -ac 6 -b:a 640k".split(), audio)
     clips = [f"+{clip}"] * (duration_s // CLIP_DURATION_S - 1)
-    run_command("mkvmerge", "--quiet", "--output", path, clip, *clips, audio)
+    run_command("mkvmerge", "--quiet", "--output", path.with_suffix(".joined.mkv"), clip, *clips, audio)
+    if path.suffix == ".mp4":
+        run_command("ffmpeg", "-v", "error", "-i", path.with_suffix(".joined.mkv"), "-c", "copy", path)
+        path.with_suffix(".joined.mkv").unlink()
+    else:
+        path.with_suffix(".joined.mkv").rename(path)
     clip.unlink()
     audio.unlink()
 
 
-def keep_film(environment: Environment, film: Path, should_scan: bool) -> tuple[Host, Stream]:
-    swarm = environment.start_swarm(film, throughput_ratio=200, piece_bytes=2 << 20)
+def start_hosts(environment: Environment, config: dict[str, Any], host_count: int, cores: list[int]) -> list[Host]:
+    """Start a single host without etcd, or a fleet. Each host gets its own share of cores."""
+    cluster = environment.start_cluster(0, config) if host_count > 1 else None
+    hosts = cluster.hosts if cluster else []
+    for index in range(host_count):
+        host = Host(environment.directory, f"pinned-host-{index}", cluster.config if cluster else config)
+        host_cores = cores[index * len(cores) // host_count : (index + 1) * len(cores) // host_count]
+        host.command[:0] = ["taskset", "-c", ",".join(map(str, host_cores))]
+        hosts.append(environment.start_process(host))
+    if cluster:
+        cluster.wait_until_converged()
+    return hosts
+
+
+def keep_film(environment: Environment, options: argparse.Namespace) -> tuple[Host, Stream]:
+    swarm = environment.start_swarm(options.film, throughput_ratio=200, piece_bytes=2 << 20)
     config = {"encoder.backend": "x264", "log_level": "info", "source.keep": None, "source.bytes_per_second": 10**9}
-    host = environment.start_host(config | ({"encoder.scan_delay_s": 1} if should_scan else {}))
-    film_id = host.add_film(swarm.torrent_path)
-    wait_until(lambda: host.list_events("source_replicated"), "the film to be kept", timeout_s=600)
+    config |= {"encoder.scan_delay_s": 1 if options.scan else None, "owner.idle_delay_s": 1 if options.idle else None}
+    hosts = start_hosts(environment, config, options.host_count, options.server_cores)
+    film_id = hosts[0].add_film(swarm.torrent_path)
+    path = f"/v1/films/{film_id}"
+    wait_until(lambda: str(hosts[0].call_api("GET", path)["source"]["state"]) == "kept", "the film to be kept", 600)
     swarm.kill()
-    if should_scan:
-        path = f"/v1/films/{film_id}"
+    host = min(hosts, key=lambda candidate: any(candidate.data_directory.glob("source-replicas/*/*")))
+    if options.scan:
         wait_until(lambda: str(host.call_api("GET", path)["index_state"]) != "sampled", "the scan", 600)
     viewing = host.open_viewing(film_id, rendition="source")
     playlist = viewing.request_path("source/index.m3u8").text
@@ -157,16 +179,18 @@ def keep_film(environment: Environment, film: Path, should_scan: bool) -> tuple[
     )
 
 
-def measure_seeks(stream: Stream, seek_count: int, generator: random.Random) -> None:
+def measure_seeks(stream: Stream, seek_count: int, pause_s: float, generator: random.Random) -> None:
     viewer, first_byte_waits_ms, waits_ms = Viewer(stream, 0), [], []
     for index in generator.sample(stream.seek_points, seek_count):
-        time.sleep(0.05)
+        time.sleep(pause_s)
         start_time = time.monotonic()
         viewer.generation += 1
         viewer.state_position(stream.starts_s[index], "waiting")
         first_byte_waits_ms.append((viewer.fetch_segment(index) - start_time) * 1000)
         waits_ms.append((time.monotonic() - start_time) * 1000)
     print(f"seek to the first byte, ms: {describe_samples(first_byte_waits_ms)}")
+    slowest = sorted(enumerate(first_byte_waits_ms), key=lambda item: -item[1])[:6]
+    print("slowest seeks by their number, ms:", {number: round(wait_ms) for number, wait_ms in slowest})
     print(f"seek to the last byte of video and audio, ms: {describe_samples(waits_ms)}")
 
 
@@ -214,6 +238,7 @@ def main() -> None:
     parser.add_argument("film", type=Path)
     parser.add_argument("--kind", choices=CLIP_OPTIONS, default="sdr", help="1080p at 8 Mbit/s, or 2160p HDR at 20")
     parser.add_argument("--film-duration-s", type=int, default=2200)
+    parser.add_argument("--host-count", type=int, default=1)
     parser.add_argument("--server-cores", type=int, nargs="+", default=cores[:4])
     parser.add_argument("--client-cores", type=int, nargs="+", default=cores[-4:])
     parser.add_argument("--seek-count", type=int, default=0)
@@ -221,20 +246,25 @@ def main() -> None:
     parser.add_argument("--ramp-s", type=float, default=40, help="the viewers arrive during this time")
     parser.add_argument("--duration-s", type=float, default=30, help="then all play for this time")
     parser.add_argument("--scan", action="store_true", help="wait until the host has scanned the film")
+    parser.add_argument("--idle", action="store_true", help="let idle preparation begin after the scan")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     if not options.film.exists():
         write_film(options.film, options.kind, options.film_duration_s)
     with tempfile.TemporaryDirectory() as directory, closing(Environment(Path(directory))) as environment:
         os.sched_setaffinity(0, options.server_cores)
-        host, stream = keep_film(environment, options.film, options.scan)
+        host, stream = keep_film(environment, options)
         os.sched_setaffinity(0, options.client_cores)
         print("tracks:", *stream.tracks, flush=True)
         if options.seek_count:
-            measure_seeks(stream, options.seek_count, random.Random(options.seed))
+            # Faster seeks would exceed the holders' encoder.max_film_send_mbit_s, like a premiere.
+            pause_s = 0.05 if options.host_count == 1 else 0.25
+            measure_seeks(stream, options.seek_count, pause_s, random.Random(options.seed))
         if options.viewer_count:
             measure_viewers(host, stream, options)
             measure_stream_copy(options.film, stream.starts_s[-1])
+        if options.idle:
+            print("finished idle tasks:", *(event["task"] for event in host.list_events("idle_task_finished")))
 
 
 if __name__ == "__main__":
