@@ -63,7 +63,8 @@ class Viewer:
 
     def download_segment(self, rendition: str, index: int, generation: int) -> Download:
         connection = http.client.HTTPConnection(self.host.address, timeout=60)
-        connection.request("GET", f"{urlsplit(self.viewing.base_url).path}/{rendition}/{index}.m4s?{generation=}")
+        path = f"{urlsplit(self.viewing.base_url).path}/{rendition}/{index}.m4s"
+        connection.request("GET", f"{path}?{generation=}&stream=true")
         response = connection.getresponse()
         if response.status != 200:
             raise RuntimeError(f"segment {index} of {rendition} returned {response.status}: {response.read()!r}")

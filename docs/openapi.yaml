@@ -1359,6 +1359,13 @@ paths:
           description: Required, except in a plain link.
           schema: {type: integer, minimum: 0}
           example: 1
+        - name: stream
+          in: query
+          description: >-
+            If true, a transcode or its default audio that is still being encoded may be sent fragment by fragment, with
+            the header `Playhead-Streamed`. That body ends regularly only if it is the whole saved segment. It is ignored
+            with a range and in a plain link.
+          schema: {type: boolean, default: false}
       responses:
         "200": {$ref: "#/components/responses/Media"}
         "206": {$ref: "#/components/responses/Media"}

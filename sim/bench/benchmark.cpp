@@ -401,7 +401,8 @@ class Benchmark {
       .viewer_token = fleet_.make_token("viewer"),
       .find_best_floor_s = std::bind_front(&FilmLibrary::find_best_floor_s, &films_),
       .observe_swarm = std::bind_front(&FilmLibrary::observe_swarm, &films_),
-      .make_download_probe = std::bind_front(&FilmLibrary::make_download_probe, &films_)};
+      .make_download_probe = std::bind_front(&FilmLibrary::make_download_probe, &films_),
+      .byte_divisor = scale_.byte_divisor};
   std::deque<ViewerThread> viewer_threads_;
   std::optional<ProcessSampler> sampler_;
   std::optional<FaultInjector> faults_;

@@ -14,8 +14,11 @@ class BytesCheck : public Observer {
  public:
   void observe(const Event& event, CheckContext& context) override {
     if (event.name == "request" && event.fields.contains("checksum")) {
-      checksums_[event.get_segment()].push_back(event.get<std::uint64_t>("checksum"));
+      checksums_[event.get_segment()].emplace_back(std::string_view::npos, event.get<std::uint64_t>("checksum"));
       ++checked_count_;
+    } else if (event.name == "request" && event.fields.contains("prefix_checksum")) {
+      checksums_[event.get_segment()].emplace_back(event.get<std::size_t>("prefix_size"),
+                                                   event.get<std::uint64_t>("prefix_checksum"));
     } else if (event.name == "request" && !event.fields.value("matches_timeline", true)) {
       context.report_violation("wrong_bytes", "a media playlist differs from the reference timeline", event.fields);
     } else if (event.name == "start_chosen") {
@@ -32,15 +35,21 @@ class BytesCheck : public Observer {
       references[id] = std::async(std::launch::deferred, [&] { return ReferenceFilm(film.content, options); });
     }
     const std::vector served(checksums_.begin(), checksums_.end());
-    std::vector<std::uint64_t> expected(served.size());
+    // By segment and prefix size.
+    std::vector<std::map<std::size_t, std::uint64_t>> expected(served.size());
     run_in_parallel(served.size(), [&](std::size_t index) {
       const SegmentKey& key = served[index].first;
       const ReferenceFilm& film = references.at(key.track.film).get();
-      expected[index] = compute_checksum(film.make_segment(key.track.rendition, key.index).view());
+      const Bytes segment = film.make_segment(key.track.rendition, key.index);
+      for (const auto& [size, checksum] : served[index].second) {
+        if (!expected[index].contains(size)) {
+          expected[index][size] = compute_checksum(segment.view().substr(0, size));
+        }
+      }
     });
     for (std::size_t index = 0; index < served.size(); ++index) {
-      for (const std::uint64_t checksum : served[index].second) {
-        if (checksum != expected[index]) {
+      for (const auto& [size, checksum] : served[index].second) {
+        if (checksum != expected[index].at(size)) {
           context.report_violation("wrong_bytes", "a served segment differs from the reference", served[index].first);
         }
       }
@@ -58,7 +67,8 @@ class BytesCheck : public Observer {
     }
   }
 
-  std::map<SegmentKey, std::vector<std::uint64_t>> checksums_;
+  /// Of the first bytes of a response that was cut short, with their count, or of a whole one, with `npos`.
+  std::map<SegmentKey, std::vector<std::pair<std::size_t, std::uint64_t>>> checksums_;
   std::int64_t checked_count_ = 0;
 };
 
@@ -69,12 +79,13 @@ class GenerationCheck : public Observer {
     if (event.is_request("statement") && event.is_success()) {
       acknowledgements_[event.get("viewer")].emplace(event.get<Generation>("generation"), event.time);
     }
-    if (!event.is_request("segment") || !event.is_success()) {
+    if (!event.is_request("segment") || !(event.is_success() || event.fields.contains("prefix_size"))) {
       return;
     }
+    const double last_byte_time = event.is_success() ? event.time : event.get<double>("last_chunk_time");
     // A reply that was already on its way when the statement was acknowledged arrives within this time.
     constexpr double transfer_allowance_s = 1;
-    const double latest_stale_time = std::max(event.get<double>("sent_time"), event.time - transfer_allowance_s);
+    const double latest_stale_time = std::max(event.get<double>("sent_time"), last_byte_time - transfer_allowance_s);
     const auto& acknowledged = acknowledgements_[event.get("viewer")];
     if (std::any_of(acknowledged.upper_bound(event.get<Generation>("generation")), acknowledged.end(),
                     [&](const auto& entry) { return entry.second < latest_stale_time; })) {

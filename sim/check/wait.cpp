@@ -40,6 +40,10 @@ void classify_wait(const Wait& wait, DurationsByClass& classes) {
   classes[wait.is_cold ? "cold" : "warm"].push_back(wait.wait_s);
   if (wait.is_cold) {
     classes[get_cold_class(wait)].push_back(wait.wait_s);
+    classes["cold_last_byte"].push_back(wait.last_byte_s.value_or(wait.wait_s));
+  }
+  if (wait.last_byte_s) {
+    classes["cold_streamed"].push_back(wait.wait_s);
   }
   if (!wait.is_presaved) {
     classes["initially_unsaved"].push_back(wait.wait_s);

@@ -14,7 +14,8 @@ inline constexpr double promised_wait_s = 4;
 inline constexpr std::array wait_stage_names{"statement", "plan",         "first_block", "last_block",
                                              "encode",    "verification", "sync",        "transfer"};
 
-/// The time from a viewer's action to the last byte of its first segment.
+/// The time from a viewer's action until it can play: to the fragments of a streamed response that it needs first, or
+/// else to the last byte of its first segment.
 struct Wait {
   bool is_open() const { return kind == "open"; }
 
@@ -42,10 +43,13 @@ struct Wait {
   std::map<std::string, double> stages_s;
   /// What held the viewer up, and for how long. Empty for a wait of up to 2 s.
   std::map<std::string, double> causes_s;
+  /// For a streamed response, the time to its end, or until the viewer left it.
+  std::optional<double> last_byte_s;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Wait, viewer_id, kind, film, film_name, rendition, index, start_time,
                                                 wait_s, has_tolerance, is_served, is_presaved, is_cold,
-                                                has_corrupt_peers, refusal_s, floor_s, best_floor_s, stages_s, causes_s)
+                                                has_corrupt_peers, refusal_s, floor_s, best_floor_s, stages_s, causes_s,
+                                                last_byte_s)
 
 /// Returns the longest stage of `wait` and its longest cause, as in "plan: starved".
 std::string describe_delay(const Wait& wait);

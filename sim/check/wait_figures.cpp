@@ -34,8 +34,13 @@ class WaitFigures : public Observer {
       planning_times_.emplace(get_viewing_generation(event), event.time);
     } else if (event.name.starts_with("segment_") && event.fields.contains("index")) {
       observe_segment(event);
+    } else if (event.name == "wait" && event.fields.contains("is_streamed")) {
+      streamed_waits_[event.get("viewer_id")] = event.fields;
     } else if (event.name == "wait") {
       observe_wait(event, context);
+    } else if (event.name == "wait_completed") {
+      observe_wait(Event(streamed_waits_.at(event.get("viewer_id"))), context, event.time);
+      streamed_waits_.erase(event.get("viewer_id"));
     } else if (event.name == "bare_transfer" && event.time >= context.run.warmup_s) {
       bare_transfers_s_.push_back(event.get<double>("duration_s"));
     } else if (event.name == "machine_outage") {
@@ -46,6 +51,9 @@ class WaitFigures : public Observer {
   }
 
   void finish(CheckContext& context, Json& summary) override {
+    for (const auto& [viewer_id, fields] : streamed_waits_) {
+      observe_wait(Event(fields), context);
+    }
     summary["bare_transfer"] = compute_percentiles(bare_transfers_s_);
     summary["machine_outage"] = compute_percentiles(machine_outages_s_);
     std::ranges::sort(context.waits, std::greater(), &Wait::wait_s);
@@ -74,7 +82,7 @@ class WaitFigures : public Observer {
     }
   }
 
-  void observe_wait(const Event& event, CheckContext& context) {
+  void observe_wait(const Event& event, CheckContext& context, std::optional<double> last_byte_time = {}) {
     const SegmentKey key = event.get_segment();
     const FilmDescription& film = context.films.at(key.track.film);
     const auto start_time = event.get<double>("start_time");
@@ -92,6 +100,9 @@ class WaitFigures : public Observer {
               .has_corrupt_peers = film.has_corrupt_peers};
     if (start_time < context.run.warmup_s || (!wait.is_served && wait.wait_s < promised_wait_s)) {
       return;
+    }
+    if (last_byte_time) {
+      wait.last_byte_s = *last_byte_time - start_time;
     }
     const std::vector<double>& refusal_times = refusal_times_[wait.viewer_id];
     if (const auto refusal_time = std::ranges::lower_bound(refusal_times, start_time);
@@ -130,6 +141,8 @@ class WaitFigures : public Observer {
   }
 
   SegmentKeySet presaved_;
+  /// By viewer. Their segments' stages are known only once the responses have ended.
+  std::map<std::string, Json> streamed_waits_;
   std::map<std::string, ViewingGeneration> latest_generations_;
   /// When an owner first had a statement of each generation.
   std::map<ViewingGeneration, double> planning_times_;

@@ -78,7 +78,7 @@ Task<std::optional<LinkClient::Link>> LinkClient::request_link(std::stop_token s
 }
 
 Task<> LinkClient::fetch_segment(RenditionId rendition, SegmentIndex index, OfferHandler on_offer,
-                                 std::stop_token stop) {
+                                 ProgressHandler /*on_progress*/, std::stop_token stop) {
   EventLoop& loop = context_.loop;
   while (!link_) {
     co_await opened_.wait(no_deadline, stop);

@@ -28,7 +28,8 @@ class LinkClient final : public PlayerClient {
   void stop(bool tells_host) override;
   void state_playhead(bool /*raises_generation*/) override {}
   int get_host_index() const override { return link_ ? find_host_index(link_->get_base_url()) : -1; }
-  Task<> fetch_segment(RenditionId rendition, SegmentIndex index, OfferHandler on_offer, std::stop_token stop) override;
+  Task<> fetch_segment(RenditionId rendition, SegmentIndex index, OfferHandler on_offer, ProgressHandler on_progress,
+                       std::stop_token stop) override;
   void probe_rendition(const RenditionId& rendition, ProbeDepth depth, SegmentIndex index) override;
   void send_stray_request(const RenditionId& rendition, SegmentIndex index) override;
   void send_stale_requests(const RenditionId& /*rendition*/, SegmentIndex /*index*/) override {}

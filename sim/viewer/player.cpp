@@ -1,6 +1,8 @@
 #include "sim/viewer/player.hpp"
 
 #include "core/hash.hpp"
+#include "encoder/cost_model.hpp"
+#include "encoder/simulated/output_size.hpp"
 #include "sim/viewer/link_client.hpp"
 #include "sim/viewer/viewing_client.hpp"
 
@@ -13,6 +15,10 @@ constexpr double max_heartbeat_error_s = 0.25;
 constexpr double switch_lead_s = 4;
 /// The shipped player avoids a refused rendition for this long.
 constexpr Duration fallback_duration = 60s;
+/// The shipped player asks for a streamed response if its buffer lasts less than this.
+constexpr double streaming_buffer_s = 2;
+/// A browser begins to play once it has this much media after the playhead.
+constexpr double min_playable_s = 0.2;
 const Action exact_start;
 
 /// 0 is the highest quality.
@@ -118,6 +124,7 @@ void Player::stop(bool tells_host) {
                                               {"fallback_played_s", std::exchange(fallback_played_s_, 0)}});
   fetching_.request_stop();
   buffer_.clear();
+  is_playing_stream_ = false;
   is_paused_ = false;
   segment_end_timer_ = {};
   heartbeat_timer_ = {};
@@ -129,6 +136,7 @@ void Player::seek(double position_s, const Action& action) {
   finish_stall();
   has_underrun_ = false;
   buffer_.clear();
+  is_playing_stream_ = false;
   needed_from_s_.reset();
   set_position(position_s);
   begin_wait(action);
@@ -204,6 +212,13 @@ void Player::append_rendition(const RenditionId& rendition) {
 }
 
 void Player::restart_fetching(const Action& action) {
+  complete_wait(false);
+  streamed_end_s_ = 0;
+  if (std::exchange(is_playing_stream_, false)) {
+    has_underrun_ = true;
+    begin_stall();
+    schedule_segment_end();
+  }
   heartbeat_timer_ = {};
   is_choosing_start_ = action.tolerance_s > 0;
   if (!is_choosing_start_) {
@@ -270,7 +285,7 @@ Task<> Player::fetch_segments(const Action& action, std::stop_token stop) {
   }
   for (SegmentIndex index = find_first_needed_segment(get_buffer_end());
        !stop.stop_requested() && index < get_buffer_end(); ++index) {
-    co_await client_->fetch_segment(rendition_, index, on_offer, stop);
+    co_await client_->fetch_segment(rendition_, index, on_offer, nullptr, stop);
   }
   while (!stop.stop_requested() && get_buffer_end().value < film_.timeline.get_segment_count()) {
     if (!wait_ && !buffer_.empty() &&
@@ -278,25 +293,77 @@ Task<> Player::fetch_segments(const Action& action, std::stop_token stop) {
       co_await buffer_drained_.wait(no_deadline, stop);
       continue;
     }
-    co_await client_->fetch_segment(rendition_, get_buffer_end(), on_offer, stop);
+    co_await client_->fetch_segment(rendition_, get_buffer_end(), on_offer, make_progress_handler(), stop);
     update_position();
+    complete_wait(true);
     finish_wait(true);
-    const RenditionId& fetched = get_fetched_rendition();
-    buffer_.push_back({fetched, get_quality_rank(fetched) > get_quality_rank(requested_rendition_)});
-    if (buffer_.size() == 1) {
-      finish_stall();
-      position_s_ = film_.timeline.get_segment_start_s(current_index_);
-      state_playhead(false);
-      schedule_segment_end();
-    }
+    const bool had_media = has_media();
+    buffer_.push_back(describe_fetched_segment());
+    streamed_end_s_ = 0;
+    is_playing_stream_ = false;
+    had_media ? schedule_segment_end() : resume_playback();
     peak_buffer_s_ = std::max(peak_buffer_s_, film_.timeline.get_segment_start_s(get_buffer_end()) - position_s_);
   }
 }
 
+Player::BufferedSegment Player::describe_fetched_segment() const {
+  const RenditionId& fetched = get_fetched_rendition();
+  return {fetched, get_quality_rank(fetched) > get_quality_rank(requested_rendition_)};
+}
+
+PlayerClient::ProgressHandler Player::make_progress_handler() {
+  const double start_s = film_.timeline.get_segment_start_s(get_buffer_end());
+  if (rendition_.value == source_rendition_name || start_s - position_s_ >= streaming_buffer_s * rate_) {
+    return nullptr;
+  }
+  const double duration_s = film_.timeline.get_segment_start_s(get_buffer_end() + 1) - start_s;
+  const std::int64_t size =
+      get_simulated_size(get_rendition_cost(rendition_).output_bits_per_second, duration_s, context_.byte_divisor);
+  return [this, start_s, duration_s, size](std::size_t byte_count) {
+    // Only the end of the response completes the segment.
+    const double share = std::min(static_cast<double>(byte_count) / static_cast<double>(size), 1 - 1e-6);
+    record_streamed_media(start_s + share * duration_s);
+  };
+}
+
+void Player::record_streamed_media(double end_s) {
+  update_position();
+  streamed_end_s_ = std::max(streamed_end_s_, end_s);
+  const double needed_s = std::max(position_s_, film_.timeline.get_segment_start_s(get_buffer_end()));
+  const bool is_playable = streamed_end_s_ >= needed_s + min_playable_s;
+  if (wait_ && is_playable) {
+    wait_->fields["is_streamed"] = true;
+    finish_wait(true);
+    has_incomplete_wait_ = true;
+  }
+  if (!has_media() && is_playable) {
+    is_playing_stream_ = true;
+    resume_playback();
+  } else {
+    schedule_segment_end();
+  }
+}
+
+void Player::resume_playback() {
+  finish_stall();
+  if (!has_underrun_) {
+    position_s_ = film_.timeline.get_segment_start_s(current_index_);
+  }
+  state_playhead(false);
+  schedule_segment_end();
+}
+
 void Player::finish_wait(bool is_served) {
+  complete_wait(false);
   if (wait_) {
     wait_->fields["is_served"] = is_served;
     record_interruption("wait", wait_);
+  }
+}
+
+void Player::complete_wait(bool is_served) {
+  if (std::exchange(has_incomplete_wait_, false)) {
+    context_.recorder.record_event("wait_completed", {{"viewer_id", spec_.id}, {"is_served", is_served}});
   }
 }
 
@@ -310,15 +377,16 @@ void Player::update_position() {
   const TimePoint now = context_.loop.now();
   const double elapsed_s = to_seconds(now - std::exchange(position_time_, now));
   if (is_playing()) {
-    position_s_ = std::min(position_s_ + elapsed_s * rate_, film_.timeline.get_segment_start_s(current_index_ + 1));
+    position_s_ = std::min(position_s_ + elapsed_s * rate_, get_playable_end_s());
+    const BufferedSegment segment = buffer_.empty() ? describe_fetched_segment() : buffer_.front();
     played_s_ += elapsed_s;
-    unsaved_played_s_ += film_.is_presaved(buffer_.front().rendition, current_index_) ? 0 : elapsed_s;
-    fallback_played_s_ += buffer_.front().is_fallback ? elapsed_s : 0;
+    unsaved_played_s_ += film_.is_presaved(segment.rendition, current_index_) ? 0 : elapsed_s;
+    fallback_played_s_ += segment.is_fallback ? elapsed_s : 0;
   }
 }
 
 void Player::schedule_segment_end() {
-  const double remaining_s = (film_.timeline.get_segment_start_s(current_index_ + 1) - position_s_) / rate_;
+  const double remaining_s = (get_playable_end_s() - position_s_) / rate_;
   segment_end_timer_ =
       is_playing() ? context_.loop.schedule(position_time_ + from_seconds(remaining_s), [this] { on_segment_end(); })
                    : Subscription();
@@ -326,15 +394,19 @@ void Player::schedule_segment_end() {
 
 void Player::on_segment_end() {
   update_position();
-  buffer_.pop_front();
-  position_s_ = film_.timeline.get_segment_start_s(++current_index_);
+  position_s_ = get_playable_end_s();
+  if (!buffer_.empty()) {
+    buffer_.pop_front();
+    ++current_index_;
+  }
+  is_playing_stream_ = buffer_.empty() && streamed_end_s_ > position_s_;
   if (current_index_.value == film_.timeline.get_segment_count()) {
     stop(true);
     return;
   }
   buffer_drained_.notify_all();
   schedule_segment_end();
-  if (buffer_.empty()) {
+  if (!has_media()) {
     has_underrun_ = true;
     begin_stall();
     state_playhead(false);
@@ -342,7 +414,7 @@ void Player::on_segment_end() {
 }
 
 void Player::begin_stall() {
-  if (has_underrun_ && buffer_.empty() && !is_paused_) {
+  if (has_underrun_ && !has_media() && !is_paused_) {
     stall_.emplace(context_.loop, Json{{"start_time", get_unix_time_s()},
                                        {"is_switching", wait_.has_value()},
                                        {"peak_buffer_s", std::exchange(peak_buffer_s_, 0)},
@@ -358,7 +430,7 @@ void Player::state_playhead(bool raises_generation, double position_error_s) {
 }
 
 void Player::schedule_heartbeat() {
-  const bool is_waiting = buffer_.empty();
+  const bool is_waiting = !has_media();
   const TimePoint time = context_.loop.now() + (is_waiting ? waiting_heartbeat_interval : heartbeat_interval);
   heartbeat_timer_ = context_.loop.schedule(time, [this, is_waiting] {
     std::uniform_real_distribution draw_error_s(-max_heartbeat_error_s, max_heartbeat_error_s);
@@ -373,7 +445,7 @@ Statement Player::describe_playhead() {
                       .rate = rate_,
                       .rendition = rendition_,
                       .needed_from_s = needed_from_s_ > position_s_ ? needed_from_s_ : std::nullopt};
-  if (!buffer_.empty()) {
+  if (has_media()) {
     statement.state = is_paused_ ? PlaybackState::paused : PlaybackState::playing;
   }
   return statement;

@@ -8,8 +8,8 @@
 
 namespace playhead::sim {
 
-/// One simulated viewer: its actions, its buffer and its playback clock. It records `start_chosen`, `wait`, `stall` and
-/// `playback`.
+/// One simulated viewer: its actions, its buffer and its playback clock. It records `start_chosen`, `wait`,
+/// `wait_completed`, `stall` and `playback`.
 class Player {
  public:
   Player(ViewerContext& context, const ViewerSpec& spec, std::uint64_t seed);
@@ -60,7 +60,15 @@ class Player {
   /// Moves to the position that the host chooses within the action's tolerance, and states it.
   Task<> choose_start(const Action& action, std::stop_token stop);
   Task<> fetch_segments(const Action& action, std::stop_token stop);
+  /// Returns null unless the segment after the buffer's end is needed so soon that the shipped player streams it.
+  PlayerClient::ProgressHandler make_progress_handler();
+  /// Records that the segment after the buffer's end has arrived up to `end_s`.
+  void record_streamed_media(double end_s);
+  /// Call it when media has arrived at a playhead that had none.
+  void resume_playback();
   void finish_wait(bool is_served);
+  /// Records the end of the segment whose first fragments have ended a wait.
+  void complete_wait(bool is_served);
   void begin_stall();
   void finish_stall();
 
@@ -72,7 +80,13 @@ class Player {
   void schedule_heartbeat();
   Statement describe_playhead();
 
-  bool is_playing() const { return !is_paused_ && !buffer_.empty(); }
+  bool has_media() const { return !buffer_.empty() || is_playing_stream_; }
+  bool is_playing() const { return !is_paused_ && has_media(); }
+  /// Returns the position up to which the current segment can be played.
+  double get_playable_end_s() const {
+    return buffer_.empty() ? streamed_end_s_ : film_.timeline.get_segment_start_s(current_index_ + 1);
+  }
+  BufferedSegment describe_fetched_segment() const;
   SegmentIndex get_buffer_end() const { return current_index_ + std::ssize(buffer_); }
 
   ViewerContext& context_;
@@ -99,6 +113,12 @@ class Player {
   SegmentIndex current_index_;
   /// From `current_index_` on.
   std::deque<BufferedSegment> buffer_;
+  /// The position up to which the segment after the buffer's end has arrived, or 0.
+  double streamed_end_s_ = 0;
+  /// Whether the playhead is in that segment, and has media.
+  bool is_playing_stream_ = false;
+  /// Whether that segment has ended a wait.
+  bool has_incomplete_wait_ = false;
   /// The most that has been buffered since the last seek, switch or stall.
   double peak_buffer_s_ = 0;
 

@@ -32,7 +32,7 @@ void PlayerClient::record_statement(const Json& statement) const {
 }
 
 Task<PlayerClient::Reply> PlayerClient::send_request(HttpRequest request, Json fields, Duration timeout,
-                                                     std::stop_token stop) {
+                                                     std::stop_token stop, ProgressHandler on_progress) {
   fields.update({{"viewer_id", spec_.id},
                  {"film", film_},
                  {"host_index", find_host_index(request.target)},
@@ -43,8 +43,17 @@ Task<PlayerClient::Reply> PlayerClient::send_request(HttpRequest request, Json f
     request.headers["Content-Type"] = "application/json";
   }
   Reply reply{.body = Json::object()};
+  std::string streamed_body;
+  const auto on_chunk = [&](std::string_view bytes) {
+    streamed_body += bytes;
+    fields["last_chunk_time"] = get_unix_time_s();
+    if (!stop.stop_requested()) {
+      on_progress(streamed_body.size());
+    }
+  };
   try {
-    const HttpResponse response = co_await context_.http.send(std::move(request), timeout, std::move(stop));
+    const HttpResponse response = co_await context_.http.send(std::move(request), timeout, stop,
+                                                              on_progress ? on_chunk : HttpClient::DataHandler());
     fields["status"] = response.status;
     reply.is_success = response.status / 100 == 2;
     if (reply.is_success && fields.contains("index")) {
@@ -60,6 +69,10 @@ Task<PlayerClient::Reply> PlayerClient::send_request(HttpRequest request, Json f
     }
   } catch (const Error& error) {
     reply.error = get_error_name(error.get_code());
+    if (!streamed_body.empty()) {
+      reply.error = reply.error == "host_unreachable" ? "aborted" : reply.error;
+      fields.update({{"prefix_size", streamed_body.size()}, {"prefix_checksum", compute_checksum(streamed_body)}});
+    }
   }
   if (!reply.error.empty()) {
     fields["error"] = reply.error;

@@ -18,6 +18,8 @@ inline constexpr Duration retry_delay = 250ms;
 class PlayerClient {
  public:
   using OfferHandler = std::function<void(const std::vector<RenditionId>&)>;
+  /// Gets the number of bytes of a streamed response that have arrived. A retry begins at 0 again.
+  using ProgressHandler = std::function<void(std::size_t)>;
 
   virtual ~PlayerClient() = default;
 
@@ -34,9 +36,10 @@ class PlayerClient {
   virtual int get_host_index() const = 0;
 
   /// Returns once the segment has arrived, after any number of retries. Before a retry, it passes the
-  /// `available_renditions` of a refusal to `on_offer`.
+  /// `available_renditions` of a refusal to `on_offer`. If `on_progress` is set, our own player asks for a streamed
+  /// response.
   virtual Task<> fetch_segment(RenditionId rendition, SegmentIndex index, OfferHandler on_offer,
-                               std::stop_token stop) = 0;
+                               ProgressHandler on_progress, std::stop_token stop) = 0;
 
   // These send requests in the background, without retries.
   virtual void probe_rendition(const RenditionId& rendition, ProbeDepth depth, SegmentIndex index) = 0;
@@ -61,7 +64,8 @@ class PlayerClient {
 
   /// Requests the media playlist, and the init segment unless `depth` is ProbeDepth::playlist, in the background.
   void request_headers(const std::string& base_url, const RenditionId& rendition, ProbeDepth depth);
-  Task<Reply> send_request(HttpRequest request, Json fields, Duration timeout, std::stop_token stop = {});
+  Task<Reply> send_request(HttpRequest request, Json fields, Duration timeout, std::stop_token stop = {},
+                           ProgressHandler on_progress = {});
   /// Returns the URL of the host at which to open: the viewer's `entry_host` the first time, and then a random one.
   const std::string& select_entry_url(std::mt19937_64& random);
   int find_host_index(std::string_view url) const;

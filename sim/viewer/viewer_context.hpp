@@ -34,6 +34,7 @@ struct ViewerEnvironment {
   /// The result tells whether the swarm is still to deliver source of the segments. It is empty unless the swarm is
   /// local.
   std::function<std::function<bool()>(std::size_t film_index, SegmentRange)> make_download_probe;
+  std::int64_t byte_divisor = 1;
 };
 
 /// What the simulated viewers of one loop share.

@@ -188,13 +188,14 @@ void ViewingClient::abandon_viewing(bool tells_host) {
 void ViewingClient::abort_requests() { std::exchange(host_changed_, {}).request_stop(); }
 
 Task<> ViewingClient::fetch_segment(RenditionId rendition, SegmentIndex index, OfferHandler on_offer,
-                                    std::stop_token stop) {
+                                    ProgressHandler on_progress, std::stop_token stop) {
   EventLoop& loop = context_.loop;
   while (true) {
     co_await wait_for_viewing(stop);
     const LinkedStopSource abort(stop, host_changed_.get_token());
-    const auto request = start_task(loop, request_segment(viewing_->get_base_url(), rendition, index,
-                                                          viewing_->generation, "play", abort.get_token()));
+    const auto request =
+        start_task(loop, request_segment(viewing_->get_base_url(), rendition, index, viewing_->generation, "play",
+                                         abort.get_token(), on_progress));
     Reply reply{.body = Json::object()};
     try {
       reply = co_await request.get(loop.now() + segment_timeout, abort.get_token());
@@ -250,15 +251,18 @@ void ViewingClient::replay_statement() {
 
 Task<ViewingClient::Reply> ViewingClient::request_segment(const std::string& base_url, const RenditionId& rendition,
                                                           SegmentIndex index, Generation generation,
-                                                          std::string_view purpose, std::stop_token stop) {
-  return send_request({.target = fmt::format("{}/{}/{}.m4s?generation={}", base_url, rendition, index, generation)},
+                                                          std::string_view purpose, std::stop_token stop,
+                                                          ProgressHandler on_progress) {
+  std::string url = fmt::format("{}/{}/{}.m4s?generation={}{}", base_url, rendition, index, generation,
+                                on_progress ? "&stream=true" : "");
+  return send_request({.target = std::move(url)},
                       {{"kind", "segment"},
                        {"purpose", purpose},
                        {"viewer", viewing_->key},
                        {"rendition", rendition},
                        {"index", index},
                        {"generation", generation}},
-                      observation_timeout, std::move(stop));
+                      observation_timeout, std::move(stop), std::move(on_progress));
 }
 
 }  // namespace playhead::sim

@@ -21,7 +21,8 @@ class ViewingClient final : public PlayerClient {
   void stop(bool tells_host) override;
   void state_playhead(bool raises_generation) override;
   int get_host_index() const override { return viewing_ ? find_host_index(viewing_->get_base_url()) : -1; }
-  Task<> fetch_segment(RenditionId rendition, SegmentIndex index, OfferHandler on_offer, std::stop_token stop) override;
+  Task<> fetch_segment(RenditionId rendition, SegmentIndex index, OfferHandler on_offer, ProgressHandler on_progress,
+                       std::stop_token stop) override;
   void probe_rendition(const RenditionId& rendition, ProbeDepth depth, SegmentIndex index) override;
   void send_stray_request(const RenditionId& rendition, SegmentIndex index) override;
   void send_stale_requests(const RenditionId& rendition, SegmentIndex index) override;
@@ -57,7 +58,8 @@ class ViewingClient final : public PlayerClient {
   void abort_requests();
 
   Task<Reply> request_segment(const std::string& base_url, const RenditionId& rendition, SegmentIndex index,
-                              Generation generation, std::string_view purpose, std::stop_token stop = {});
+                              Generation generation, std::string_view purpose, std::stop_token stop = {},
+                              ProgressHandler on_progress = {});
 
   std::mt19937_64& random_;
   std::function<Statement()> describe_playhead_;

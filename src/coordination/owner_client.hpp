@@ -8,6 +8,7 @@
 
 namespace playhead {
 
+class PartialSegment;
 struct FileRead;
 struct FileReader;
 
@@ -31,6 +32,9 @@ class OwnerClient {
   virtual Task<Bytes> wait_for_segment(SegmentKey key, TimePoint deadline, std::stop_token stop) = 0;
   /// The same without fetching the bytes.
   virtual Task<> wait_until_saved(SegmentKey key, TimePoint deadline, std::stop_token stop) = 0;
+  /// The result receives the fragments of `key` while it lives, from the job for the transcode `video`. It never
+  /// steers.
+  virtual std::shared_ptr<const PartialSegment> follow_encoder(const SegmentKey& key, const RenditionId& video) = 0;
 
   /// Returns a verified prefix of the range. Throws ErrorCode::timeout at `deadline` or after a few seconds.
   virtual Task<Bytes> read_file(FilmId film, const FileRead& read, TimePoint deadline, std::stop_token stop) = 0;

@@ -200,6 +200,9 @@ inline constexpr decltype(update_playheads_method) relay_playheads_method{"edge.
 inline constexpr OwnerMethod<SegmentKey, PollReply> wait_for_segment_method{"owner.wait_for_segment"};
 /// The same, answered by a host that merges the polls of many edges into one.
 inline constexpr decltype(wait_for_segment_method) relay_poll_method{"edge.relay_poll"};
+/// The reply is the host that has accepted the run which is about to make a transcoded segment. It is nullopt if the
+/// segment is saved, or after `poll_duration`.
+inline constexpr OwnerMethod<SegmentKey, std::optional<HostId>> find_encoder_method{"owner.find_encoder"};
 /// For a segment that counts as saved and cannot be fetched. The reply is empty if it will be encoded again.
 inline constexpr OwnerMethod<SegmentKey, Bytes> recover_segment_method{"owner.recover_segment"};
 /// The reply is nullopt if the range has no seek point.

@@ -14,16 +14,18 @@ constexpr Duration operator_call_timeout = 5s;
 }  // namespace
 
 RpcOwnerClient::RpcOwnerClient(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue,
-                               SegmentService& segments)
+                               SegmentService& segments, FragmentExchange& fragments)
     : loop_(loop),
       segments_(segments),
+      fragments_(fragments),
       router_(rpc, membership, catalogue),
       forwarder_(loop, rpc.get_local_host(), membership, catalogue, router_),
       poller_(loop, rpc, router_, forwarder_),
       relay_(loop, rpc, router_),
       seek_points_(loop, rpc, router_, find_seek_point_method, {"edge.relay_seek_point"}, seek_point_timeout),
       wait_reasons_(loop, rpc, router_, explain_wait_method, {"edge.relay_wait_reason"}),
-      slow_renditions_(loop, rpc, router_, list_slow_renditions_method, {"edge.relay_slow_renditions"}) {}
+      slow_renditions_(loop, rpc, router_, list_slow_renditions_method, {"edge.relay_slow_renditions"}),
+      encoder_hosts_(loop, rpc, router_, find_encoder_method, {"edge.relay_encoder"}, poll_duration + 1s) {}
 
 Task<Bytes> RpcOwnerClient::wait_for_segment(SegmentKey key, TimePoint deadline, std::stop_token stop) {
   for (ExponentialBackoff backoff = make_coordination_backoff();; co_await backoff.wait(loop_, stop)) {
@@ -33,6 +35,12 @@ Task<Bytes> RpcOwnerClient::wait_for_segment(SegmentKey key, TimePoint deadline,
       co_return *std::move(bytes);
     }
   }
+}
+
+std::shared_ptr<const PartialSegment> RpcOwnerClient::follow_encoder(const SegmentKey& key, const RenditionId& video) {
+  const SegmentKey video_key{{key.track.film, key.track.profile, video}, key.index};
+  return fragments_.follow_segment(
+      key, [this, video_key] { return encoder_hosts_.send_query(video_key.track.film, video_key); });
 }
 
 Task<Bytes> RpcOwnerClient::read_file(FilmId film, const FileRead& read, TimePoint deadline, std::stop_token stop) {

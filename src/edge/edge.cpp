@@ -237,9 +237,10 @@ Task<HttpResponse> Edge::handle_request(HttpRequest request, std::stop_token dis
                            {"X-Content-Type-Options", "nosniff"},
                            {"Vary", "Origin"}});
   if (!origin.empty() && is_allowed_origin(host.options, host.membership, origin)) {
-    response.headers.insert({{"Access-Control-Allow-Origin", origin},
-                             {"Access-Control-Expose-Headers", "Content-Range, Retry-After, Server-Timing"},
-                             {"Timing-Allow-Origin", origin}});
+    response.headers.insert(
+        {{"Access-Control-Allow-Origin", origin},
+         {"Access-Control-Expose-Headers", "Content-Range, Playhead-Streamed, Retry-After, Server-Timing"},
+         {"Timing-Allow-Origin", origin}});
   }
   co_return response;
 }

@@ -40,6 +40,9 @@ class EncodeMonitor {
   /// Called at least once per decoded frame, with the fraction of the job that is done. Throws ErrorCode::cancelled
   /// if the job has been cancelled.
   virtual void report_progress(double /*fraction*/) {}
+  /// Whether a viewer may be waiting for the first fragment of a transcode whose whole source is available. The default
+  /// audio is then made first, and is reported as one fragment.
+  virtual bool needs_fragments() const { return false; }
   /// Called with each fragment of a transcode as soon as it is encoded. A rendition's fragments come in order, and are
   /// final: if the job succeeds, its segment is their concatenation.
   virtual void report_fragment(const RenditionId& /*rendition*/, const Bytes& /*fragment*/) {}

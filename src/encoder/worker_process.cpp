@@ -53,6 +53,20 @@ void add_output(RenditionBytes& outputs, const WorkerMessage& message) {
   }
 }
 
+/// Limits the fragments of one job like its outputs.
+struct FragmentCounter {
+  void count_fragment(const Bytes& fragment) {
+    total_size += fragment.size();
+    if (fragment.empty() || ++count > maximum_output_count || total_size > MessageChannel::maximum_payload_size) {
+      throw std::length_error(
+          fmt::format("fragment {} has size {}, and all have size {}", count, fragment.size(), total_size));
+    }
+  }
+
+  std::size_t count = 0;
+  std::size_t total_size = 0;
+};
+
 }  // namespace
 
 void WorkerResult::require_outputs(std::vector<RenditionId> expected, const std::vector<RenditionId>& optional) {
@@ -127,6 +141,7 @@ Task<> WorkerProcess::terminate() {
 Task<WorkerResult> WorkerProcess::serve_job(WorkerJob job, std::stop_token stop) {
   channel_.enqueue({MessageType::job, job.request});
   RenditionBytes outputs;
+  FragmentCounter fragments;
   while (true) {
     if (message_count_ == job.maximum_message_count) {
       throw std::length_error(fmt::format("more than {} messages in one job", job.maximum_message_count));
@@ -138,6 +153,13 @@ Task<WorkerResult> WorkerProcess::serve_job(WorkerJob job, std::stop_token stop)
         break;
       case MessageType::output:
         add_output(outputs, message);
+        break;
+      case MessageType::fragment:
+        if (!job.on_fragment) {
+          throw std::invalid_argument("a fragment in a job that needs none");
+        }
+        fragments.count_fragment(message.payload);
+        job.on_fragment(message.body.get<RenditionId>(), message.payload);
         break;
       case MessageType::done:
         co_return WorkerResult{std::move(outputs), from_seconds(std::clamp(message.body.get<double>(), 0.0, 3600.0))};

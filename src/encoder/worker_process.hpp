@@ -28,6 +28,8 @@ struct WorkerJob {
   std::vector<Sidecar> sidecars;
   /// A worker that sends more counts as looping.
   std::int64_t maximum_message_count = 500'000;
+  /// Gets the fragments, whose source may be unverified. Unset if the worker may send none.
+  std::function<void(const RenditionId&, const Bytes&)> on_fragment;
 };
 
 struct WorkerResult {

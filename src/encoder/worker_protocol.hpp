@@ -15,7 +15,7 @@ inline constexpr int worker_slot_lock_descriptor = 4;
 inline constexpr int worker_shared_memory_descriptor = 5;
 
 /// Raise it when a host and a worker of different releases would misunderstand each other.
-inline constexpr int worker_protocol_version = 4;
+inline constexpr int worker_protocol_version = 5;
 /// A worker exits with this code, before it takes a job, unless its identity is the one that its host expects.
 inline constexpr int identity_mismatch_exit_code = 78;
 /// The worker could not allocate memory or create a thread, which is no evidence about the film.
@@ -48,6 +48,7 @@ enum class MessageType : std::uint32_t {
   failed,         ///< Error::to_json().
   load_file,      ///< The index of a file beside the film. The answer is its content.
   list_sidecars,  ///< No body. The answer is the JSON of the film's Sidecars.
+  fragment,       ///< A RenditionId, with the next bytes of its output as the payload; see EncodeRequest.
 };
 
 /// Precedes the JSON body and the payload of each message.
@@ -82,9 +83,11 @@ struct EncodeRequest {
   bool discard_previous_state = false;
   /// A scan of the whole film has confirmed its index.
   bool is_scanned = false;
+  /// See EncodeMonitor::needs_fragments().
+  bool needs_fragments = false;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(EncodeRequest, key, renditions, run_id, discard_previous_state,
-                                                is_scanned)
+                                                is_scanned, needs_fragments)
 
 /// Frames messages on a stream socket. Partial transfers are kept, so a caller may stop waiting at any time. One thread
 /// may send while another receives.

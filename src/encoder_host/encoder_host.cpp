@@ -35,14 +35,14 @@ void update_gauges(const HostLoad& load) {
 }  // namespace
 
 EncoderHost::EncoderHost(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, FilmIndexes& indexes,
-                         SegmentJobQueue& queue, Duration run_ahead)
+                         SegmentJobQueue& queue, FragmentExchange& fragments, Duration run_ahead)
     : loop_(loop),
       rpc_(rpc),
       membership_(membership),
       catalogue_(catalogue),
       indexes_(indexes),
       run_ahead_(run_ahead),
-      runner_(loop, rpc, queue, run_ahead, films_),
+      runner_(loop, rpc, queue, fragments, run_ahead, films_),
       admission_(loop, queue, runner_, run_ahead, films_) {
   rpc.register_method(get_load_method, [this](NoMessage, const RpcContext&) {
     HostLoad load = get_load();

@@ -13,7 +13,7 @@ class EncoderHost {
  public:
   /// Runs encode `run_ahead` ahead of their playheads.
   EncoderHost(EventLoop& loop, Rpc& rpc, Membership& membership, Catalogue& catalogue, FilmIndexes& indexes,
-              SegmentJobQueue& queue, Duration run_ahead);
+              SegmentJobQueue& queue, FragmentExchange& fragments, Duration run_ahead);
 
   std::vector<Json> describe_runs() const;
   HostLoad get_load() const;

@@ -18,13 +18,23 @@ constexpr Duration transfer_timeout = 500ms;
 /// An overdue run that has lacked source for this long gives up its capacity.
 constexpr Duration blocked_run_timeout = 8s;
 constexpr Duration source_retry_delay = 200ms;
+/// A playing viewer may need the first fragment of a segment that is due this soon before its last one is encoded.
+constexpr Duration streaming_horizon = 5s;
+
+/// While the swarm still supplies a segment, its audio needs the last bytes, and later fragments could be late.
+bool should_stream_fragments(const HostedFilm& film, const SegmentWork& work, TimePoint now) {
+  return work.priority.urgency != Urgency::speculative && work.priority.deadline <= now + streaming_horizon &&
+         !film.is_source_uncertain && !film.unfetched.contains(work.key.index);
+}
 
 }  // namespace
 
-JobRunner::JobRunner(EventLoop& loop, Rpc& rpc, SegmentJobQueue& queue, Duration run_ahead, HostedFilms& films)
+JobRunner::JobRunner(EventLoop& loop, Rpc& rpc, SegmentJobQueue& queue, FragmentExchange& fragments, Duration run_ahead,
+                     HostedFilms& films)
     : loop_(loop),
       rpc_(rpc),
       queue_(queue),
+      fragments_(fragments),
       costs_{std::bind_front(&SegmentJobQueue::estimate_cost, &queue)},
       run_ahead_(run_ahead),
       films_(films),
@@ -252,6 +262,9 @@ void JobRunner::apply_assignment(const HostSnapshot& snapshot, const SlotAssignm
   SegmentJob job{work.key, list_audio_and_subtitle_renditions(film->record->info), film->owner, work.priority,
                  assignment.run.value};
   job.other_transcodes = film->list_other_transcodes(work);
+  if (should_stream_fragments(*film, work, loop_.now())) {
+    job.on_fragment = fragments_.make_writer(work.key);
+  }
   // The other transcodes' CPU time would count as that of the reposition.
   slot.is_repositioned =
       std::exchange(slot.state.last_key, work.key) != SegmentKey{work.key.track, work.key.index - 1} &&

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordination/fragment_exchange.hpp"
 #include "coordination/run_costs.hpp"
 #include "encoder_host/hosted_film.hpp"
 #include "jobs/segment_job_queue.hpp"
@@ -13,7 +14,8 @@ namespace playhead {
 class JobRunner {
  public:
   /// Runs encode `run_ahead` ahead of their playheads.
-  JobRunner(EventLoop& loop, Rpc& rpc, SegmentJobQueue& queue, Duration run_ahead, HostedFilms& films);
+  JobRunner(EventLoop& loop, Rpc& rpc, SegmentJobQueue& queue, FragmentExchange& fragments, Duration run_ahead,
+            HostedFilms& films);
 
   /// Schedules the slots again, in a later iteration of the loop.
   void request_scheduling();
@@ -76,6 +78,7 @@ class JobRunner {
   EventLoop& loop_;
   Rpc& rpc_;
   SegmentJobQueue& queue_;
+  FragmentExchange& fragments_;
   RunCosts costs_;
   Duration run_ahead_;
   HostedFilms& films_;

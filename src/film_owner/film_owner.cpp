@@ -66,6 +66,11 @@ Task<PollReply> FilmOwner::wait_for_segment(const SegmentKey& key) {
   return make_poll_reply(waiters_.wait_for_segment(key));
 }
 
+Task<std::optional<HostId>> FilmOwner::find_encoder(SegmentKey key) {
+  check_profile(key);
+  return waiters_.wait_for_encoder(std::move(key));
+}
+
 Task<Bytes> FilmOwner::recover_segment(SegmentKey key) {
   check_profile(key);
   co_return (co_await saved_.recover_segment(key)).value_or(Bytes());

@@ -23,6 +23,7 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
 
   PlayheadAcknowledgement update_playheads(const PlayheadBatches& batches);
   Task<PollReply> wait_for_segment(const SegmentKey& key);
+  Task<std::optional<HostId>> find_encoder(SegmentKey key);
   /// Returns the bytes of a segment that an edge could not fetch, or none if it is lost and will be planned again.
   Task<Bytes> recover_segment(SegmentKey key);
   /// See OwnerClient. It changes no run.

@@ -62,6 +62,7 @@ OwnerService::OwnerService(OwnerDependencies dependencies)
   };
   register_film_method(update_playheads_method, &FilmOwner::update_playheads);
   register_film_method(wait_for_segment_method, &FilmOwner::wait_for_segment);
+  register_film_method(find_encoder_method, &FilmOwner::find_encoder);
   register_film_method(recover_segment_method, &FilmOwner::recover_segment);
   register_film_method(find_seek_point_method, &FilmOwner::find_seek_point);
   register_film_method(admit_reader_method, &FilmOwner::admit_reader);

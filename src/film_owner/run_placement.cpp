@@ -167,7 +167,7 @@ void RunPlacement::handle_reply(const HostId& host, std::int64_t revision, const
     const bool is_partly_throttled = std::ranges::count(reply.partly_throttled, placed.run.id) > 0;
     placed.is_readmission_refused = std::ranges::count(reply.not_readmitted, placed.run.id) > 0;
     const bool was_confirmed = std::exchange(placed.is_confirmed, !is_declined);
-    if (!was_confirmed && placed.split_cause) {
+    if (!was_confirmed) {
       film_.request_update();
     }
     if (reply.costs) {

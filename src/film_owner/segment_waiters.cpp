@@ -14,7 +14,19 @@ Task<std::vector<HostId>> SegmentWaiters::wait_for_segment(const SegmentKey& key
   return reply;
 }
 
+Task<std::optional<HostId>> SegmentWaiters::wait_for_encoder(SegmentKey key) const {
+  const TimePoint deadline = film_.loop.now() + poll_duration;
+  do {
+    const PlacedRun* placed = runs_.find_approaching_run(key.track.rendition, key.index);
+    if (placed != nullptr && placed->is_confirmed) {
+      co_return placed->find_segment_host(key.index);
+    }
+  } while (!saved_.find_encoder_hosts(key) && co_await plan_updated_.wait(deadline, film_.stop.get_token()));
+  co_return std::nullopt;
+}
+
 void SegmentWaiters::answer_polls() {
+  plan_updated_.notify_all();
   std::erase_if(polls_, [this](const auto& entry) {
     return answer_poll(entry.first, entry.second) || entry.second.expires_at < film_.loop.now();
   });

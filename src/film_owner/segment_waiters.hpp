@@ -15,6 +15,8 @@ class SegmentWaiters {
   /// Returns the hosts that have `key` besides its replica hosts once it is saved. Throws the reason why it will not be
   /// saved soon, or ErrorCode::timeout after `poll_duration`.
   Task<std::vector<HostId>> wait_for_segment(const SegmentKey& key);
+  /// Returns the reply of `find_encoder_method`.
+  Task<std::optional<HostId>> wait_for_encoder(SegmentKey key) const;
   /// Answers the polls whose segments are saved or refused, and drops those that have expired.
   void answer_polls();
   bool empty() const { return polls_.empty(); }
@@ -42,6 +44,7 @@ class SegmentWaiters {
   JobDispatcher& dispatcher_;
   const FilmDownload& download_;
   std::map<SegmentKey, Poll> polls_;
+  Condition plan_updated_{film_.loop};
 };
 
 }  // namespace playhead

@@ -7,6 +7,7 @@
 #include "core/log.hpp"
 #include "core/metrics.hpp"
 #include "core/track_profile.hpp"
+#include "jobs/fragment_verifier.hpp"
 #include "store/segment_store.hpp"
 
 namespace playhead {
@@ -213,7 +214,18 @@ Task<WorkerResult> JobExecution::run_worker() {
   std::vector<RenditionId> required = shares_decoder() ? request_.other_transcodes : std::vector<RenditionId>();
   required.push_back(key.track.rendition);
   std::ranges::copy(required, std::back_inserter(request.renditions));
+  request.needs_fragments = request_.on_fragment != nullptr;
   WorkerJob job{request, source_, media_};
+  if (request.needs_fragments) {
+    const auto verifier =
+        std::make_shared<FragmentVerifier>(host_.loop, source_, request_.on_fragment, cancellation_.get_token());
+    job.on_fragment = [verifier, renditions = request.renditions](const RenditionId& id, const Bytes& fragment) {
+      if (std::ranges::count(renditions, id) == 0) {
+        throw std::invalid_argument(fmt::format("a fragment of the rendition '{:.100}', which the job lacks", id));
+      }
+      verifier->add_fragment(id, fragment);
+    };
+  }
   if (request_.load_file) {
     job.load_file = std::bind_front(&JobExecution::get_file, this);
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/bytes.hpp"
 #include "core/future.hpp"
 #include "core/segment_key.hpp"
 #include "planner/segment_demand.hpp"
@@ -10,6 +11,7 @@ namespace playhead {
 struct SegmentJob {
   /// Returns a file beside the film, read with the given priority.
   using FileLoader = std::function<Task<Bytes>(int file_index, Priority, std::stop_token)>;
+  using FragmentHandler = std::function<void(const RenditionId&, const Bytes&)>;
 
   SegmentKey key;
   /// Audio and subtitle tracks whose segments of the same index are made with a video segment, if they need no further
@@ -34,6 +36,8 @@ struct SegmentJob {
   /// Further transcodes that an encoder makes from the same decoded frames. A job that fails with them is cancelled,
   /// and the next job for `key` omits them.
   std::vector<RenditionId> other_transcodes;
+  /// If it is set, it gets the fragments of an encoder's transcodes and default audio, once their source is verified.
+  FragmentHandler on_fragment;
 };
 
 /// The film's audio and subtitle tracks, and the SegmentJob::other_transcodes, whose segments a video job has not

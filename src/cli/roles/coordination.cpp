@@ -21,7 +21,8 @@ struct Coordination::Roles {
       : membership(fleet),
         encoder_budget(jobs.get_queue().get_slot_count()),
         rpc(transport, fleet),
-        encoder_host(loop, rpc, fleet, catalogue, indexes, jobs.get_queue(), options.run_ahead),
+        fragments(rpc),
+        encoder_host(loop, rpc, fleet, catalogue, indexes, jobs.get_queue(), fragments, options.run_ahead),
         dependencies({loop,
                       rpc,
                       fleet,
@@ -33,13 +34,14 @@ struct Coordination::Roles {
                       {std::bind_front(&SegmentJobQueue::estimate_cost, &jobs.get_queue())},
                       options}),
         owner_service(dependencies),
-        owner_client(loop, rpc, fleet, catalogue, segments),
+        owner_client(loop, rpc, fleet, catalogue, segments, fragments),
         preparations(loop, rpc.get_local_host(), fleet, catalogue, owner_client),
         prepared_films(loop, rpc.get_local_host(), fleet, catalogue, segments) {}
 
   Membership& membership;
   std::size_t encoder_budget;
   MonitoredRpc rpc;
+  FragmentExchange fragments;
   EncoderHost encoder_host;
   OwnerDependencies dependencies;
   OwnerService owner_service;

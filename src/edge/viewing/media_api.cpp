@@ -48,6 +48,15 @@ HttpResponse make_temporary_redirect(const std::string& location) {
   return {307, {{"Location", location}, {"Cache-Control", "no-store"}}};
 }
 
+HttpResponse make_streamed_response(const char* content_type, BodyStream body) {
+  // nginx would hold back each fragment until its buffer is full.
+  return {.headers = {{"Content-Type", content_type},
+                      {"Cache-Control", "no-store"},
+                      {"Playhead-Streamed", "true"},
+                      {"X-Accel-Buffering", "no"}},
+          .stream = std::move(body)};
+}
+
 SourceFormat choose_format(const ApiRequest& request, const SegmentRequest& segment, PlainSegmentName name,
                            TimePoint now) {
   const PlayerTraits player = identify_player(request.http);
@@ -222,8 +231,17 @@ Task<HttpResponse> MediaApi::get_segment(const ApiRequest& request) {
   }
   segment.key.index = parse_segment_name(name, film->info.timeline.get_segment_count(), rendition.kind);
   const double send_rate = delivery_.get_send_rate(segment);
-  HttpResponse response =
-      make_media_response(request.http, get_content_type(rendition.kind), co_await delivery_.deliver_segment(segment));
+  const char* content_type = get_content_type(rendition.kind);
+  std::variant<Bytes, BodyStream> body;
+  // The reply to a range states the segment's size.
+  if (request.get_query("stream") == "true" && !request.http.headers.contains("range")) {
+    body = co_await delivery_.stream_segment(std::move(segment));
+  } else {
+    body = co_await delivery_.deliver_segment(segment);
+  }
+  HttpResponse response = std::holds_alternative<Bytes>(body)
+                              ? make_media_response(request.http, content_type, std::get<Bytes>(body))
+                              : make_streamed_response(content_type, std::get<BodyStream>(std::move(body)));
   response.max_bytes_per_second = send_rate;
   co_return response;
 }

@@ -2,6 +2,7 @@
 
 #include "core/linked_stop_source.hpp"
 #include "core/metrics.hpp"
+#include "edge/viewing/streamed_segment.hpp"
 
 namespace playhead {
 namespace {
@@ -71,6 +72,28 @@ Task<Bytes> SegmentDelivery::deliver_segment(const SegmentRequest& request) {
   } while (loop_.now() < request.deadline);
   throw Error(ErrorCode::hold_timeout, fmt::format("segment {} of {} is not ready yet; the work continues",
                                                    request.key.index, request.key.track.rendition));
+}
+
+Task<std::variant<Bytes, BodyStream>> SegmentDelivery::stream_segment(SegmentRequest request) {
+  const auto body =
+      std::make_shared<StreamedSegment>(loop_, std::bind_front(&SegmentDelivery::authorize_part, this, request));
+  request.on_hold = [this, body, film = request.film, key = request.key](const Viewing& viewing) {
+    const RenditionId& video = viewing.playhead.statement.rendition;
+    const Rendition& track = *film->info.find_rendition(key.track.rendition);
+    const bool is_default_audio = track.kind == RenditionKind::audio && !track.is_optional();
+    if (video != source_rendition && (key.track.rendition == video || is_default_audio)) {
+      body->set_fragments(owners_.follow_encoder(key, video));
+    }
+  };
+  loop_.spawn([](SegmentDelivery& self, SegmentRequest owned, std::shared_ptr<StreamedSegment> output) -> Task<> {
+    co_await output->await_delivery(self.deliver_segment(owned));
+  }(*this, std::move(request), body));
+  if (std::optional<Bytes> segment = co_await body->wait_for_first_part()) {
+    co_return *std::move(segment);
+  }
+  get_counter("playhead_streamed_responses_total", "Responses that began while their segment was being encoded.")
+      .Increment();
+  co_return BodyStream{std::nullopt, std::bind_front(&StreamedSegment::write_parts, body)};
 }
 
 Task<Bytes> SegmentDelivery::fetch_awaited_segment(const SegmentRequest& request) {
@@ -158,6 +181,9 @@ Task<Bytes> SegmentDelivery::obtain_segment(const SegmentRequest& request) {
     // The host that received the statement may have failed since.
     viewings_.forward_statements(*viewing);
     const Subscription watch = generations_.watch_generation(viewing);
+    if (request.on_hold) {
+      request.on_hold(*viewing);
+    }
     if (request.needs_bytes) {
       bytes = co_await owners_.wait_for_segment(request.key, request.deadline, stop.get_token());
     } else {
@@ -176,6 +202,11 @@ Task<std::shared_ptr<Viewing>> SegmentDelivery::confirm_generation(const Segment
   std::shared_ptr<Viewing> viewing = co_await generations_.read(request.id);
   refuse_if_superseded(request);
   co_return viewing;
+}
+
+Task<> SegmentDelivery::authorize_part(const SegmentRequest& request) {
+  const std::shared_ptr<Viewing> viewing = co_await confirm_generation(request);
+  record_wait(request, *viewing, loop_.now(), "cold");
 }
 
 void SegmentDelivery::refuse_if_superseded(const SegmentRequest& request) const {

@@ -26,6 +26,8 @@ struct SegmentRequest {
   bool needs_bytes = true;
   /// For the parts of a streamed response.
   ByteAdmitter admit_bytes = admit_without_limit;
+  /// If it is set, it is called when the request begins to wait for an unsaved segment.
+  std::function<void(const Viewing&)> on_hold;
 };
 
 /// Answers requests for segments, which wait for bytes and never steer.
@@ -48,6 +50,9 @@ class SegmentDelivery {
         }) {}
 
   Task<Bytes> deliver_segment(const SegmentRequest& request);
+  /// Like deliver_segment(), but returns a StreamedSegment's body as soon as an encoder has made the first fragment.
+  /// The generation is confirmed for each of its parts. `request.on_hold` is not called.
+  Task<std::variant<Bytes, BodyStream>> stream_segment(SegmentRequest request);
   /// Returns a segment for which the link's home has waited.
   Task<Bytes> fetch_awaited_segment(const SegmentRequest& request);
   /// Like SegmentService::fetch(), but throws ErrorCode::hold_timeout at `request.deadline`.
@@ -69,6 +74,7 @@ class SegmentDelivery {
   bool is_run_ahead(const SegmentRequest& request) const;
   Task<Bytes> obtain_segment(const SegmentRequest& request);
   Task<std::shared_ptr<Viewing>> confirm_generation(const SegmentRequest& request);
+  Task<> authorize_part(const SegmentRequest& request);
   void record_refusal(const SegmentRequest& request, bool is_refused) const;
   void refuse_if_superseded(const SegmentRequest& request) const;
   Task<> prefetch_segments(SegmentKey after, std::int64_t segment_count) const;

@@ -26,6 +26,12 @@ namespace {
 
 bool is_among_video(const SourceTrack& track) { return !track.file_index && track.extent.is_interleaved; }
 
+Bytes report_whole_segment(const RenditionId& id, std::future<Bytes> segment, EncodeMonitor& monitor) {
+  Bytes bytes = segment.get();
+  monitor.report_fragment(id, bytes);
+  return bytes;
+}
+
 /// Keeps its blocks from segment to segment, because each reads the header again.
 struct AudioFile {
   AudioFile(SourceReader& source, ByteRange range) : slice(source, range) {}
@@ -62,16 +68,9 @@ class X264FilmEncoder final : public FilmEncoder {
     }
     const SegmentContext segment{demuxer_, layout_, media_.info.timeline, index};
 
-    // x264 finishes its last frames while the audio waits for the bytes after the video.
-    std::future<RenditionBytes> own_segments =
-        own.is_transcode()
-            ? start_transcodes(segment, renditions, monitor)
-            : std::async(std::launch::deferred, [&own, bytes = start_track(segment, own, monitor)]() mutable {
-                return RenditionBytes{{own.id, bytes.get()}};
-              });
     std::map<RenditionId, std::future<Bytes>> companions;
     // Optional tracks come last, so that they can use the bytes that the default audio has read.
-    for (const bool is_optional : {false, true}) {
+    const auto start_companions = [&](bool is_optional) {
       for (const RenditionId& id : std::span(renditions).first(renditions.size() - 1)) {
         if (const Rendition& track = media_.info.get_rendition(id);
             !track.is_transcode() && track.is_optional() == is_optional) {
@@ -83,7 +82,25 @@ class X264FilmEncoder final : public FilmEncoder {
           }
         }
       }
+    };
+    const bool is_audio_first = monitor.needs_fragments();
+    if (is_audio_first) {
+      start_companions(false);
+      for (auto& [id, companion] : companions) {
+        companion = std::async(std::launch::async, report_whole_segment, id, std::move(companion), std::ref(monitor));
+      }
     }
+    // Otherwise x264 finishes its last frames while the audio waits for the bytes after the video.
+    std::future<RenditionBytes> own_segments =
+        own.is_transcode()
+            ? start_transcodes(segment, renditions, monitor)
+            : std::async(std::launch::deferred, [&own, bytes = start_track(segment, own, monitor)]() mutable {
+                return RenditionBytes{{own.id, bytes.get()}};
+              });
+    if (!is_audio_first) {
+      start_companions(false);
+    }
+    start_companions(true);
     RenditionBytes outputs;
     for (auto& [id, companion] : companions) {
       run_companion_step([&] { outputs.emplace(id, companion.get()); });

@@ -7,6 +7,7 @@
 #include "encoder/backend.hpp"
 #include "encoder/cost_model.hpp"
 #include "encoder/simulated/cpu_spender.hpp"
+#include "encoder/simulated/output_size.hpp"
 
 namespace playhead {
 namespace {
@@ -14,10 +15,14 @@ namespace {
 /// Part of the profile. Raise it when the output or the timeline changes.
 constexpr int output_version = 6;
 constexpr std::size_t init_segment_size = 768;
-constexpr std::int64_t minimum_segment_size = 16;
 constexpr std::int64_t read_size = 256 << 10;
 /// The longest time for which each thread works without checking for cancellation.
 constexpr Duration cancellation_interval = 10ms;
+/// As in the x264 back end.
+constexpr double fragment_duration_s = 0.25;
+/// The decoder's lead, x264's lookahead and its frame threads have spent the cost of this many further frames when a
+/// frame leaves the encoder; see journal/streamed-fragments.md.
+constexpr std::int64_t pipeline_frame_count = 6;
 
 /// Returns `size` bytes of the SplitMix64 sequence of `seed`.
 Bytes generate_output(std::uint64_t seed, std::size_t size) {
@@ -84,16 +89,56 @@ class SimulatedFilmEncoder final : public FilmEncoder {
   RenditionBytes encode_segment(SegmentIndex index, const std::vector<RenditionId>& renditions,
                                 EncodeMonitor& monitor) override {
     RangeHasher hasher(source_, media_.segments.at(index.value).range);
-    spend_segment_cost(renditions, index, hasher, monitor);
+    if (!monitor.needs_fragments()) {
+      spend_segment_cost(renditions, index, hasher, monitor, [](std::int64_t /*frame_count*/) {});
+      return generate_outputs(index, renditions, hasher.get_digest());
+    }
+    // The x264 back end also reads the whole range first, for the audio.
+    hasher.read_shares(1, 1);
+    RenditionBytes outputs = generate_outputs(index, renditions, hasher.get_digest());
+    for (const auto& [id, bytes] : outputs) {
+      if (const Rendition& track = media_.info.get_rendition(id);
+          track.kind == RenditionKind::audio && !track.is_optional()) {
+        monitor.report_fragment(id, bytes);
+      }
+    }
+    spend_segment_cost(renditions, index, hasher, monitor,
+                       make_fragment_reporter(index, renditions.back(), outputs.at(renditions.back()), monitor));
+    return outputs;
+  }
+
+ private:
+  /// Gets the number of the segment's frames whose cost has been spent.
+  using FrameHandler = std::function<void(std::int64_t frame_count)>;
+
+  RenditionBytes generate_outputs(SegmentIndex index, std::span<const RenditionId> renditions,
+                                  std::uint64_t digest) const {
     RenditionBytes outputs;
     for (const RenditionId& id : renditions) {
-      const std::uint64_t seed = compute_checksum(fmt::format("{} {}", id, index), hasher.get_digest());
+      const std::uint64_t seed = compute_checksum(fmt::format("{} {}", id, index), digest);
       outputs.emplace(id, generate_output(seed, get_output_size(media_.info.get_rendition(id), index)));
     }
     return outputs;
   }
 
- private:
+  FrameHandler make_fragment_reporter(SegmentIndex index, const RenditionId& id, const Bytes& output,
+                                      EncodeMonitor& monitor) const {
+    const std::int64_t total_count = count_frames(index);
+    const std::int64_t fragment_frame_count =
+        std::lround(std::ceil(fragment_duration_s / media_.info.timeline.get_frame_time_s(1) - 1e-6));
+    return [=, &monitor, reported_count = std::int64_t{0}](std::int64_t spent_count) mutable {
+      const std::int64_t encoded_count = spent_count == total_count ? total_count : spent_count - pipeline_frame_count;
+      while (reported_count < total_count &&
+             std::min(reported_count + fragment_frame_count, total_count) <= encoded_count) {
+        const std::size_t begin = output.size() * reported_count / total_count;
+        reported_count = std::min(reported_count + fragment_frame_count, total_count);
+        if (const std::size_t end = output.size() * reported_count / total_count; end > begin) {
+          monitor.report_fragment(id, output.slice(begin, end - begin));
+        }
+      }
+    };
+  }
+
   std::int64_t count_frames(SegmentIndex index) const {
     return media_.info.timeline.get_first_frame(index + 1) - media_.info.timeline.get_first_frame(index);
   }
@@ -103,19 +148,18 @@ class SimulatedFilmEncoder final : public FilmEncoder {
       // The segment's own part of the source, without the pre-roll.
       const std::int64_t begin =
           index.value == 0 ? media_.segments.front().range.begin : media_.segments[index.value - 1].range.end;
-      return std::max((media_.segments[index.value].range.end - begin) / state_->byte_divisor, minimum_segment_size);
+      return std::max((media_.segments[index.value].range.end - begin) / state_->byte_divisor, minimum_simulated_size);
     }
     const std::int64_t bits_per_second = rendition.kind == RenditionKind::video
                                              ? get_rendition_cost(rendition.id).output_bits_per_second
                                              : rendition.bits_per_second;
     const double duration_s = media_.info.timeline.get_frame_time_s(count_frames(index));
-    const std::int64_t size = std::lround(static_cast<double>(bits_per_second) * duration_s / 8);
-    return std::max(size / state_->byte_divisor, minimum_segment_size);
+    return get_simulated_size(bits_per_second, duration_s, state_->byte_divisor);
   }
 
   /// Spends the cost of each frame once its share of the source has been read.
   void spend_segment_cost(std::span<const RenditionId> renditions, SegmentIndex index, RangeHasher& hasher,
-                          EncodeMonitor& monitor) {
+                          EncodeMonitor& monitor, const FrameHandler& on_frame) {
     const RenditionId& rendition = renditions.back();
     SegmentCost cost = compute_segment_cost(media_, renditions, index, state_->byte_divisor);
     if (std::exchange(state_->successor, std::nullopt) == std::tuple(film_number_, rendition, index)) {
@@ -142,6 +186,7 @@ class SimulatedFilmEncoder final : public FilmEncoder {
                                                         : cost.frames_s / static_cast<double>(frame_count);
       spend_cpu(frame_cost_s * cost.serial_fraction, 1);
       spend_cpu(frame_cost_s * (1 - cost.serial_fraction), SegmentCost::thread_count);
+      on_frame(frame + 1 - preroll_count);
     }
     state_->successor = {film_number_, rendition, index + 1};
   }

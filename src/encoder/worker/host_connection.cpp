@@ -2,6 +2,7 @@
 
 #include "core/cpu_time.hpp"
 #include "core/error.hpp"
+#include "encoder/worker/resource_guard.hpp"
 
 namespace playhead {
 namespace {
@@ -75,6 +76,13 @@ void HostConnection::report_progress(double fraction) {
   if (const TimePoint now = TimePoint::clock::now(); now >= next_progress_time_.load()) {
     next_progress_time_ = now + progress_interval;
     send_message({MessageType::progress, fraction});
+  }
+}
+
+void HostConnection::report_fragment(const RenditionId& rendition, const Bytes& fragment) {
+  // A decoder may have concealed the failed allocation, for which the job will fail.
+  if (needs_fragments_ && !has_heap_limit_failure()) {
+    send_message({MessageType::fragment, rendition, fragment});
   }
 }
 

@@ -35,7 +35,12 @@ class HostConnection final : public EncodeMonitor {
   Bytes read_source(ByteRange range);
   void prefetch_source(ByteRange range);
 
+  /// Applies until the next call.
+  void set_needs_fragments(bool needs_fragments) { needs_fragments_ = needs_fragments; }
+
   void report_progress(double fraction) override;
+  bool needs_fragments() const override { return needs_fragments_; }
+  void report_fragment(const RenditionId& rendition, const Bytes& fragment) override;
   Duration charge_modelled_cpu(Duration cpu_time, int thread_count) override;
 
  private:
@@ -52,6 +57,7 @@ class HostConnection final : public EncodeMonitor {
 
   // The state of the current job.
   std::atomic<bool> is_cancelled_ = false;
+  std::atomic<bool> needs_fragments_ = false;
   std::atomic<TimePoint> next_progress_time_;
   Duration initial_cpu_time_{};
   std::atomic<Duration::rep> modelled_cpu_time_ = 0;

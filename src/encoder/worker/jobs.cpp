@@ -129,6 +129,7 @@ void serve_segment_jobs(HostConnection& host, Backend& backend, int slot, OpenFi
                      {"index", index}});
       log_debug(event, fields);
     };
+    host.set_needs_fragments(request.needs_fragments);
     log_event("segment_begun", {{"run_id", request.run_id}});
     try {
       const RenditionBytes outputs =

@@ -14,7 +14,7 @@ namespace {
 
 std::atomic<bool> is_guard_enabled = false;
 std::atomic<bool> is_error_printed = false;
-std::atomic<bool> has_heap_limit_failure = false;
+std::atomic<bool> is_heap_limit_exceeded = false;
 
 }  // namespace
 
@@ -35,7 +35,9 @@ void exit_for_resource_shortage() {
   std::_Exit(resource_shortage_exit_code);
 }
 
-bool take_heap_limit_failure() { return has_heap_limit_failure.exchange(false); }
+bool has_heap_limit_failure() { return is_heap_limit_exceeded; }
+
+bool take_heap_limit_failure() { return is_heap_limit_exceeded.exchange(false); }
 
 // A sanitizer intercepts the same functions, and ends the process when an allocation fails.
 #if !__has_feature(address_sanitizer) && !__has_feature(thread_sanitizer)
@@ -47,7 +49,7 @@ void* check_allocation(void* address, std::size_t size) {
     if (size < maximum_heap_size && get_used_heap_size() + size < maximum_heap_size) {
       exit_for_resource_shortage();
     }
-    has_heap_limit_failure = true;
+    is_heap_limit_exceeded = true;
   }
   return address;
 }

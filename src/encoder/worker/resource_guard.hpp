@@ -20,5 +20,7 @@ void enable_resource_guard(bool prints_error);
 
 /// Returns whether an allocation beyond `maximum_heap_size` has failed since the previous call.
 bool take_heap_limit_failure();
+/// Returns what the next call of take_heap_limit_failure() would.
+bool has_heap_limit_failure();
 
 }  // namespace playhead

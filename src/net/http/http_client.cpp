@@ -33,7 +33,8 @@ struct Connection {
 struct Exchange {
   Url url;
   http::request<http::string_body> request;
-  std::function<void(std::string_view)> on_data;
+  HttpClient::DataHandler on_data;
+  HttpClient::DataHandler on_chunk;
   Future<> header_received;
   Future<HttpResponse> response;
   std::unique_ptr<Connection> connection;
@@ -61,8 +62,13 @@ Task<bool> transfer_messages(Stream& stream, Exchange& exchange) {
   auto& message = parser.get();
   buffer.reserve(read_size);
   while (!parser.is_done()) {
+    const std::size_t previous_size = message.body().size();
     co_await http::async_read_some(stream, buffer, parser, asio::use_awaitable);
     exchange.check_not_abandoned();
+    if (exchange.on_chunk && parser.chunked() && message.result() == http::status::ok &&
+        message.body().size() > previous_size) {
+      exchange.on_chunk(std::string_view(message.body()).substr(previous_size));
+    }
     if (exchange.on_data && message.result() == http::status::ok && !message.body().empty()) {
       exchange.on_data(std::exchange(message.body(), {}));
     }
@@ -168,18 +174,24 @@ HttpClient::HttpClient(EventLoop& loop, TlsClientOptions tls) : pool_(std::make_
 
 void HttpClient::close_idle_connections() { pool_->close_connections_idle_since(TimePoint::max()); }
 
-Task<HttpResponse> HttpClient::send(HttpRequest request, Duration timeout, std::stop_token stop) {
-  return stream(std::move(request), nullptr, timeout, std::move(stop));
+Task<HttpResponse> HttpClient::send(HttpRequest request, Duration timeout, std::stop_token stop, DataHandler on_chunk) {
+  return perform_request(std::move(request), nullptr, std::move(on_chunk), timeout, std::move(stop));
 }
 
-Task<HttpResponse> HttpClient::stream(HttpRequest request, std::function<void(std::string_view)> on_data,
-                                      Duration header_timeout, std::stop_token stop) {
+Task<HttpResponse> HttpClient::stream(HttpRequest request, DataHandler on_data, Duration header_timeout,
+                                      std::stop_token stop) {
+  return perform_request(std::move(request), std::move(on_data), nullptr, header_timeout, std::move(stop));
+}
+
+Task<HttpResponse> HttpClient::perform_request(HttpRequest request, DataHandler on_data, DataHandler on_chunk,
+                                               Duration timeout, std::stop_token stop) {
   EventLoop& loop = pool_->get_loop();
   Url url = parse_url(request.target);
   request.target = url.target;
   request.headers["Host"] = url.authority.to_string();
-  const auto exchange = std::make_shared<Exchange>(std::move(url), make_beast_request(std::move(request)),
-                                                   std::move(on_data), Future<>(loop), Future<HttpResponse>(loop));
+  const auto exchange =
+      std::make_shared<Exchange>(std::move(url), make_beast_request(std::move(request)), std::move(on_data),
+                                 std::move(on_chunk), Future<>(loop), Future<HttpResponse>(loop));
   const ScopeExit on_exit([exchange] {
     exchange->is_abandoned = true;
     if (exchange->connection) {
@@ -188,7 +200,7 @@ Task<HttpResponse> HttpClient::stream(HttpRequest request, std::function<void(st
   });
   loop.spawn(Pool::run_exchange(pool_, exchange));
 
-  const TimePoint deadline = loop.now() + header_timeout;
+  const TimePoint deadline = loop.now() + timeout;
   if (exchange->on_data) {
     co_await exchange->header_received.get(deadline, stop);
   }

@@ -23,16 +23,22 @@ class HttpClient {
  public:
   explicit HttpClient(EventLoop& loop, TlsClientOptions tls = {});
 
-  Task<HttpResponse> send(HttpRequest request, Duration timeout, std::stop_token stop = {});
+  using DataHandler = std::function<void(std::string_view)>;
+
+  /// If a 200 response has the chunked transfer coding, `on_chunk` also gets its body as it arrives.
+  Task<HttpResponse> send(HttpRequest request, Duration timeout, std::stop_token stop = {}, DataHandler on_chunk = {});
   /// Passes the body of a 200 response to `on_data` as it arrives, and returns when it ends. Any other response is
   /// returned with its body. `header_timeout` limits the time until the header has arrived.
-  Task<HttpResponse> stream(HttpRequest request, std::function<void(std::string_view)> on_data, Duration header_timeout,
+  Task<HttpResponse> stream(HttpRequest request, DataHandler on_data, Duration header_timeout,
                             std::stop_token stop = {});
 
   /// Makes the next requests use new connections.
   void close_idle_connections();
 
  private:
+  Task<HttpResponse> perform_request(HttpRequest request, DataHandler on_data, DataHandler on_chunk, Duration timeout,
+                                     std::stop_token stop);
+
   class Pool;
   std::shared_ptr<Pool> pool_;
 };

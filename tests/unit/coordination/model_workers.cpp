@@ -90,6 +90,7 @@ Task<WorkerResult> ModelWorker::run_job(WorkerJob job, std::stop_token stop) {
 Task<> ModelWorker::compute_segment(const WorkerJob& job, std::stop_token stop) {
   const ScopeExit on_exit([this] {
     completion_.reset();
+    report_fragment_ = nullptr;
     progress_ = 0;
     is_paused_ = false;
   });
@@ -102,6 +103,10 @@ Task<> ModelWorker::compute_segment(const WorkerJob& job, std::stop_token stop) 
   while (!range.empty()) {
     range.begin += std::ssize(co_await job.source->read(range, stop));
   }
+  if (job.on_fragment) {
+    report_fragment_ =
+        std::bind_front(job.on_fragment, last_key_->track.rendition, make_test_bytes(*last_key_).slice(0, 100));
+  }
   completion_.emplace(host_.loop);
   host_.start_clock();
   co_await completion_->get(no_deadline, stop);
@@ -111,6 +116,9 @@ double ModelWorker::spend_cpu(double core_count, Duration duration) {
   const double offered_s = std::min(core_count, is_encoder_ ? maximum_cores_per_job : 1) * to_seconds(duration);
   const double used_s = std::min(offered_s, (1 - progress_) * cpu_s_);
   progress_ += offered_s / cpu_s_;
+  if (progress_ >= 0.5 && report_fragment_) {
+    std::exchange(report_fragment_, nullptr)();
+  }
   if (progress_ >= 1) {
     completion_->set_value();
   }

@@ -86,6 +86,8 @@ class ModelWorker final : public Worker {
   bool is_paused_ = false;
   /// Set while the job has its source and is not finished.
   std::optional<Future<>> completion_;
+  /// Called once, when half of the job is done.
+  std::function<void()> report_fragment_;
 };
 
 struct ModelPool final : WorkerPool {

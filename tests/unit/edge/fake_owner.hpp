@@ -3,6 +3,7 @@
 #include <set>
 
 #include "coordination/owner_client.hpp"
+#include "coordination/partial_segment.hpp"
 #include "core/error.hpp"
 #include "indexing/film_indexes.hpp"
 #include "support/test_segments.hpp"
@@ -26,6 +27,8 @@ struct OwnerState {
   std::optional<SegmentIndex> cheapest_seek_point;
   std::vector<RenditionId> slow_renditions;
   Json preparation_progress;
+  /// What the latest call of follow_encoder() has returned.
+  std::weak_ptr<PartialSegment> fragments;
 };
 
 /// One edge's connection to a shared OwnerState.
@@ -60,6 +63,12 @@ class FakeOwner final : public OwnerClient, public FilmIndexes {
       }
       co_await loop_.sleep_for(5ms, stop);
     }
+  }
+  std::shared_ptr<const PartialSegment> follow_encoder(const SegmentKey& /*key*/,
+                                                       const RenditionId& /*video*/) override {
+    const auto fragments = std::make_shared<PartialSegment>(loop_);
+    state_.fragments = fragments;
+    return fragments;
   }
   Task<Bytes> load_init_segment(TrackKey track, std::stop_token stop) override {
     return wait_for_segment({track, init_segment_index}, no_deadline, stop);

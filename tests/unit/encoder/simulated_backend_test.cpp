@@ -57,6 +57,27 @@ TEST_F(SimulatedBackendTest, OutputSizesFollowTheBitrates) {
   EXPECT_EQ(make_simulated_backend({"simulated", 1, "skip"})->get_profile(), backend->get_profile());
 }
 
+TEST_F(SimulatedBackendTest, EachFragmentIsReportedSixFramesAfterItsOwn) {
+  struct FragmentRecorder : ChargeRecorder {
+    bool needs_fragments() const override { return true; }
+    void report_fragment(const RenditionId& /*rendition*/, const Bytes& fragment) override {
+      bytes += fragment.view();
+      costs_s.push_back(serial_s + parallel_s);
+    }
+
+    std::string bytes;
+    std::vector<double> costs_s;
+  } fragments;
+  backend->open_film(film.media, source)->encode_segment(SegmentIndex(3), {high}, fragments);
+  EXPECT_TRUE(fragments.bytes == encode_cold(3, high).view());
+  const SegmentCost cost = compute_cost(3, {high});
+  std::vector<double> expected_s;
+  for (const double frame_count : {12, 18, 24, 30, 36, 42, 48, 48}) {
+    expected_s.push_back(cost.start_s + cost.preroll_s + cost.frames_s * frame_count / 48);
+  }
+  EXPECT_THAT(fragments.costs_s, testing::Pointwise(testing::DoubleNear(1e-3), expected_s));
+}
+
 TEST_F(SimulatedBackendTest, OutputDependsOnExactlyTheBytesOfTheRange) {
   const Bytes original = encode_cold(3, low);
   const ByteRange range = film.media.segments[3].range;

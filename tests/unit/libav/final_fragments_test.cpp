@@ -83,6 +83,34 @@ TEST(FinalFragmentsTest, DamageReplacesNoReportedFragment) {
   EXPECT_FALSE(damaged == intact);
 }
 
+TEST(FinalFragmentsTest, TheDefaultAudioIsReportedAndNoOutputChanges) {
+  struct Recorder : EncodeMonitor {
+    bool needs_fragments() const override { return true; }
+    void report_fragment(const RenditionId& rendition, const Bytes& fragment) override {
+      const std::scoped_lock lock(mutex);
+      reported[rendition] += fragment.view();
+    }
+
+    std::mutex mutex;
+    std::map<RenditionId, std::string> reported;
+  };
+  const FilmWorkspace workspace;
+  for (const char* file_name : {"film.mkv", "film.mp4", "film.ts"}) {
+    IndexedFilm film(workspace.generate_film({.file_name = file_name, .duration_s = 6}));
+    const std::vector renditions{RenditionId("audio-0"), video_rendition};
+    const auto encoder = film.open_encoder();
+    for (const SegmentIndex index : {SegmentIndex(1), SegmentIndex(2)}) {
+      Recorder recorder;
+      EncodeMonitor monitor;
+      const RenditionBytes outputs = encoder->encode_segment(index, renditions, recorder);
+      EXPECT_TRUE(outputs == film.open_encoder()->encode_segment(index, renditions, monitor)) << file_name;
+      for (const RenditionId& id : renditions) {
+        EXPECT_TRUE(recorder.reported[id] == outputs.at(id).view()) << file_name << " " << id.value;
+      }
+    }
+  }
+}
+
 TEST(FinalFragmentsTest, TheMonitorCanCancelTheJobAtAFragment) {
   const FilmWorkspace workspace;
   IndexedFilm film(workspace.generate_film({.duration_s = 2}));

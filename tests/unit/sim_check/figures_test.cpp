@@ -30,6 +30,18 @@ TEST_F(FiguresTest, ClassifiesWaitsByWhatWasSavedWhenTheViewerActed) {
   }
 }
 
+TEST_F(FiguresTest, AStreamedWaitEndsAtItsFirstFragmentsAndAlsoReportsItsLastByte) {
+  add_wait(1, 0.25, {{"index", 5}, {"viewer_id", "viewer"}, {"is_streamed", true}});
+  save_segment(1.5, 5);
+  add_event(1.75, "wait_completed", {{"viewer_id", "viewer"}});
+
+  const Json waits = compute_summary().at("waits");
+  EXPECT_EQ(waits.at("cold").at("count"), 1);
+  EXPECT_EQ(waits.at("cold").at("max_s"), 0.25);
+  EXPECT_EQ(waits.at("cold_streamed").at("count"), 1);
+  EXPECT_EQ(waits.at("cold_last_byte").at("max_s"), 0.75);
+}
+
 TEST_F(FiguresTest, DropsWarmupAndShortInterruptedWaitsAndCountsLongOnesAsUnserved) {
   run.warmup_s = 5;
   add_wait(1, 9);

@@ -19,6 +19,25 @@ TEST_F(ViolationsTest, ReportsEachAnswerThatDiffersFromTheReference) {
   EXPECT_EQ(count_violations(), (Violations{{"wrong_bytes", 3}}));
 }
 
+TEST_F(ViolationsTest, ReportsAnAbortedResponseWithWrongOrStaleBytes) {
+  const Bytes segment = ReferenceFilm(film.content, {}).make_segment(RenditionId("360p"), SegmentIndex(0));
+  const auto add_aborted_request = [&](std::size_t size, double last_chunk_time) {
+    add_request(1, 9,
+                {{"status", 0},
+                 {"generation", 1},
+                 {"prefix_size", size},
+                 {"last_chunk_time", last_chunk_time},
+                 {"prefix_checksum", compute_checksum(segment.view().substr(0, 100))}});
+  };
+  add_request(2, 3, {{"kind", "statement"}, {"generation", 2}});
+  add_aborted_request(100, 2);
+  EXPECT_THAT(count_violations(), IsEmpty());
+
+  add_aborted_request(101, 2);
+  add_aborted_request(100, 5);
+  EXPECT_EQ(count_violations(), (Violations{{"wrong_bytes", 1}, {"stale_served", 1}}));
+}
+
 TEST_F(ViolationsTest, ReportsAStartOutsideItsToleranceAndAPlaylistWithAnotherTimeline) {
   add_event(1, "start_chosen", {{"target_s", 100}, {"tolerance_s", 15}, {"position_s", 85}});
   add_request(1, 2, {{"kind", "playlist"}, {"matches_timeline", true}});

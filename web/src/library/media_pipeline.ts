@@ -178,6 +178,7 @@ export class MediaPipeline {
       getPosition: () => playhead.getPosition(),
       needsFirstFrame: () => this.startsFromFirstFrame && playhead.startPositionS !== undefined,
       getMimeType,
+      getBitsPerSecond: (id) => film.renditions.find((video) => video.id === id)?.bits_per_second ?? 0,
       isNeeded,
       createFiller,
       estimateByteCount: (durationS) => (durationS * this.#options.estimateBitsPerSecond()) / 8,

@@ -72,6 +72,9 @@ export class QualitySelector {
 
   /** A long transfer replaces the earlier ones, so a drop in bandwidth is detected before that transfer ends. */
   recordTransfer(transfer: Transfer): void {
+    if (transfer.isStreamed) {
+      return;
+    }
     if (transfer.durationS >= LONG_TRANSFER_S) {
       this.#setTransfers([transfer]);
     } else if (transfer.isComplete && transfer.byteCount >= MIN_TRANSFER_BYTES) {

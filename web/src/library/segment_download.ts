@@ -1,5 +1,5 @@
 import { concatenateBytes, PlayheadError, SOURCE_RENDITION, type Bytes } from "./api.js";
-import type { Viewing } from "./viewing.js";
+import type { ResourceRequest, Viewing } from "./viewing.js";
 
 const BOX_HEADER_SIZE = 8;
 
@@ -10,20 +10,28 @@ function checkSourceSegment(firstBytes: Bytes): void {
   }
 }
 
-/** One segment while it arrives. A transcode or audio segment that cannot be made completes without bytes. */
+export interface SegmentRequest extends Omit<ResourceRequest, "path"> {
+  rendition: string;
+  index: number;
+  /** Stands in for the length of a response that states none. */
+  expectedSize: number;
+}
+
+/** One segment while it arrives. A transcode or audio segment that cannot be made completes as damaged. */
 export class SegmentDownload {
   /** The bytes that have arrived, and that the consumer has not removed. */
   readonly chunks: Bytes[] = [];
-  /** The number of bytes still to come: Infinity before the response, and undefined if it has no length. */
-  remainingCount: number | undefined = Infinity;
+  /** The number of bytes still to come, or Infinity before the response. */
+  remainingCount = Infinity;
+  /** The first fragments of such a segment may have arrived. */
+  isDamaged = false;
   readonly #signal: AbortSignal;
   readonly #completion: Promise<true>;
   #onChunk?: (isComplete: false) => void;
 
-  /** Requests the segment at `index` of `rendition`, from the byte at `offset` on. */
-  constructor(viewing: Viewing, rendition: string, index: number, offset: number, signal: AbortSignal) {
+  constructor(viewing: Viewing, request: SegmentRequest, signal: AbortSignal) {
     this.#signal = signal;
-    this.#completion = this.#receiveChunks(viewing, rendition, index, offset);
+    this.#completion = this.#receiveChunks(viewing, request);
     // waitUntil() reports the error, if the segment is still needed by then.
     this.#completion.catch(() => undefined);
   }
@@ -39,26 +47,34 @@ export class SegmentDownload {
     }
   }
 
-  async #receiveChunks(viewing: Viewing, rendition: string, index: number, offset: number): Promise<true> {
+  async #receiveChunks(viewing: Viewing, request: SegmentRequest): Promise<true> {
+    const { rendition, index, offset } = request;
+    let expectedCount = request.expectedSize - offset;
     let header: Bytes | undefined = rendition === SOURCE_RENDITION && offset === 0 ? new Uint8Array() : undefined;
     try {
-      await viewing.streamResource(`${rendition}/${index}.m4s`, offset, this.#signal, (chunk, remainingCount) => {
-        if (header) {
-          chunk = header = concatenateBytes([header, chunk]);
-          if (header.length < BOX_HEADER_SIZE) {
-            return;
+      await viewing.streamResource(
+        { ...request, path: `${rendition}/${index}.m4s` },
+        this.#signal,
+        (chunk, remainingCount) => {
+          if (header) {
+            chunk = header = concatenateBytes([header, chunk]);
+            if (header.length < BOX_HEADER_SIZE) {
+              return;
+            }
+            checkSourceSegment(header);
+            header = undefined;
           }
-          checkSourceSegment(header);
-          header = undefined;
-        }
-        this.chunks.push(chunk);
-        this.remainingCount = remainingCount;
-        this.#onChunk?.(false);
-      });
+          this.chunks.push(chunk);
+          expectedCount -= chunk.length;
+          this.remainingCount = remainingCount ?? expectedCount;
+          this.#onChunk?.(false);
+        },
+      );
     } catch (error) {
       if (PlayheadError.from(error).code !== "source_damaged" || rendition === SOURCE_RENDITION) {
         throw error;
       }
+      this.isDamaged = true;
     }
     return true;
   }

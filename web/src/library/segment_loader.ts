@@ -16,6 +16,11 @@ const REPLACEMENT_SAFETY_FACTOR = 1.5;
 const REQUEST_OVERLAP_S = 0.05;
 /** A little more than one audio frame. */
 const LEAD_IN_S = 0.025;
+/**
+ * A segment that starts within this time is requested fragment by fragment. Any other is requested whole, because only
+ * such a response measures the link.
+ */
+const STREAMING_HORIZON_S = 2;
 const REFUSAL_REMINDER_MS = 5000;
 
 export interface LoaderOwner {
@@ -23,6 +28,8 @@ export interface LoaderOwner {
   /** Returns whether the browser must decode time 0 before it seeks to the playhead. */
   needsFirstFrame: () => boolean;
   getMimeType: (rendition: string) => string;
+  /** Returns the mean bit rate of a video rendition, and 0 for audio. */
+  getBitsPerSecond: (rendition: string) => number;
   /** Returns whether the segment at `index` should be requested now. */
   isNeeded: (index: number) => boolean;
   /** Returns how many bytes of a segment arrive within `durationS`. */
@@ -168,12 +175,20 @@ export class SegmentLoader {
     return index < this.#timeline.segmentCount && !this.#buffer.isFull && this.#owner.isNeeded(index);
   }
 
+  #startDownload(rendition: string, index: number, offset: number, signal: AbortSignal): SegmentDownload {
+    const leadS = this.#timeline.getStartS(index) - this.#owner.getPosition().positionS;
+    // A takeover discards media that could be played, so it must not depend on the encoder's next fragment.
+    const acceptsFragments =
+      leadS < STREAMING_HORIZON_S && rendition !== SOURCE_RENDITION && !this.takeover && !isWebKit();
+    const expectedSize = (this.#owner.getBitsPerSecond(rendition) * this.#timeline.getDurationS(index)) / 8;
+    return new SegmentDownload(this.#viewing, { rendition, index, offset, acceptsFragments, expectedSize }, signal);
+  }
+
   /** `downloads` holds the consecutive segments from the run's end on that have been requested already. */
   async #appendNextSegment(downloads: SegmentDownload[], signal: AbortSignal): Promise<void> {
     const { run } = this;
     const { rendition, endIndex } = run;
-    const download =
-      downloads.shift() ?? new SegmentDownload(this.#viewing, rendition, endIndex, run.byteCount, signal);
+    const download = downloads.shift() ?? this.#startDownload(rendition, endIndex, run.byteCount, signal);
     const initSegment = this.#viewing.fetchInitSegment(rendition);
     if (this.#owner.createFiller && this.#streamRendition === undefined) {
       const leadInBytes = await initSegment;
@@ -188,16 +203,21 @@ export class SegmentLoader {
       const chunks = download.chunks.splice(0);
       const isJoined = chunks.length > 1 && isWebKit();
       (isJoined ? [concatenateBytes(chunks)] : chunks).forEach((bytes) => this.#appendBytes(bytes));
-      const isEnding = (download.remainingCount ?? Infinity) <= this.#owner.estimateByteCount(REQUEST_OVERLAP_S);
+      const isEnding = download.remainingCount <= this.#owner.estimateByteCount(REQUEST_OVERLAP_S);
       if (isEnding && downloads.length === 0 && this.#shouldRequest(endIndex + 1)) {
-        downloads.push(new SegmentDownload(this.#viewing, rendition, endIndex + 1, 0, signal));
+        downloads.push(this.#startDownload(rendition, endIndex + 1, 0, signal));
       }
       return false;
     });
     signal.throwIfAborted();
     this.damagedIndexes.delete(endIndex);
-    if (run.byteCount === 0) {
+    if (download.isDamaged) {
       this.damagedIndexes.add(endIndex);
+      if (run.byteCount > 0) {
+        // The bytes may end within a fragment.
+        this.#truncateBuffer(this.#timeline.getStartS(endIndex));
+        this.#beginStream(rendition, initBytes, signal);
+      }
       if (this.#owner.createFiller) {
         this.#appendBytes(
           this.#owner.createFiller(
@@ -232,9 +252,7 @@ export class SegmentLoader {
    */
   #waitUntilPlayable(download: SegmentDownload, index: number): Promise<void> {
     const durationS = this.#timeline.getDurationS(index);
-    return download.waitUntil(
-      () => !isWebKit() && (download.remainingCount ?? 0) <= this.#owner.estimateByteCount(durationS),
-    );
+    return download.waitUntil(() => !isWebKit() && download.remainingCount <= this.#owner.estimateByteCount(durationS));
   }
 
   /**
@@ -267,10 +285,7 @@ export class SegmentLoader {
         break;
       }
       await downloads.at(-1)?.waitUntil(() => false);
-      const [download, startedAtMs] = [
-        new SegmentDownload(this.#viewing, rendition, endIndex, 0, signal),
-        performance.now(),
-      ];
+      const [download, startedAtMs] = [this.#startDownload(rendition, endIndex, 0, signal), performance.now()];
       await this.#waitUntilPlayable(download, endIndex);
       await initSegment;
       downloads.push(download);

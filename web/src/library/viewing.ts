@@ -37,6 +37,17 @@ export interface Transfer {
   byteCount: number;
   durationS: number;
   isComplete: boolean;
+  /** Whether the body is sent while it is encoded, so that `durationS` says nothing about the link. */
+  isStreamed: boolean;
+}
+
+export interface ResourceRequest {
+  /** Below the base URL. */
+  path: string;
+  /** The first byte that is needed. */
+  offset: number;
+  /** Whether a segment that is being encoded should arrive fragment by fragment. */
+  acceptsFragments?: boolean;
 }
 
 /** Gets the next bytes of a resource, and the number of those that are still to come if the response has a length. */
@@ -148,11 +159,11 @@ export class Viewing {
   }
 
   /**
-   * Passes the resource at `path` below the base URL to `onChunk`, from the byte at `offset` on. Every host has the same
-   * bytes, so a retry continues where the previous attempt ended. Throws only if `signal` aborts, the viewing is
-   * closed, or an error is not retryable.
+   * Passes a resource to `onChunk`. Every host has the same bytes, so a retry continues where the previous attempt ended.
+   * Throws only if `signal` aborts, the viewing is closed, or an error is not retryable.
    */
-  async streamResource(path: string, offset: number, signal: AbortSignal, onChunk: ChunkHandler): Promise<void> {
+  async streamResource(request: ResourceRequest, signal: AbortSignal, onChunk: ChunkHandler): Promise<void> {
+    const { path, offset, acceptsFragments } = request;
     const isSegment = /\/\d+\.\w+$/.test(path);
     const isVideoSegment = isSegment && path.startsWith(`${this.#options.getPlayhead().rendition}/`);
     const progress = { offset, size: Infinity };
@@ -170,7 +181,8 @@ export class Viewing {
         continue;
       }
       const earliestRetry = sleepFor(RETRY_DELAY_MS);
-      const url = `${opened.activeUrl}/${path}${isSegment ? `?generation=${jumpCount + opened.generationOffset}` : ""}`;
+      const query = `?generation=${jumpCount + opened.generationOffset}${acceptsFragments ? "&stream=true" : ""}`;
+      const url = `${opened.activeUrl}/${path}${isSegment ? query : ""}`;
       try {
         await this.#downloadBody(url, progress, signal, isVideoSegment, onChunk);
         return;
@@ -194,7 +206,7 @@ export class Viewing {
 
   async fetchResource(path: string, signal: AbortSignal): Promise<Bytes> {
     const chunks: Bytes[] = [];
-    await this.streamResource(path, 0, signal, (chunk) => void chunks.push(chunk));
+    await this.streamResource({ path, offset: 0 }, signal, (chunk) => void chunks.push(chunk));
     return concatenateBytes(chunks);
   }
 
@@ -262,7 +274,8 @@ export class Viewing {
       const length = response.headers.has("Content-Encoding") ? null : response.headers.get("Content-Length");
       progress.size = offset + Number(length ?? Infinity);
       const [holdS, size] = [(startedAtMs - requestedAtMs) / 1000, Number(length)];
-      const transfer: Transfer = { holdS, size, byteCount: 0, durationS: 0, isComplete: false };
+      const isStreamed = response.headers.has("Playhead-Streamed");
+      const transfer: Transfer = { holdS, size, byteCount: 0, durationS: 0, isComplete: false, isStreamed };
       // A Response could collect the chunks, but Firefox then reports each aborted request as an error of the page.
       const sink = new WritableStream<Bytes>({
         write: (chunk) => {

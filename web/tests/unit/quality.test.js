@@ -22,6 +22,12 @@ test("starts at 720p", () => {
   assert.equal(new QualitySelector(LADDER).selectRendition(undefined, 0, 0), "720p");
 });
 
+test("a streamed response does not measure the link", () => {
+  const selector = createSelector(50e6);
+  selector.recordTransfer({ byteCount: 1e5, durationS: 2, isComplete: false, isStreamed: true });
+  assert.equal(selector.estimateBitsPerSecond("720p"), 50e6);
+});
+
 test("switches up only when the buffer covers an encoder start", () => {
   const selector = createSelector(50e6);
   assert.equal(selector.selectRendition("720p", 9, 0), "720p");

@@ -71,6 +71,31 @@ test("a request that a seek has made stale is repeated with the new generation",
   assert.equal(await fetchSegment(viewing), "http://a/v1/viewings/1/720p/3.m4s?generation=2");
 });
 
+test("a streamed response that is reset continues with a range, and is marked as no measurement", async (context) => {
+  const { fleet, viewing } = await openViewing(context);
+  const parts = ["ab"];
+  const pull = (controller) =>
+    parts.length > 0 ? controller.enqueue(Buffer.from(parts.pop())) : controller.error(new TypeError("reset"));
+  fleet.intercept = ({ method, headers }) => {
+    if (method === "GET") {
+      return headers?.Range === "bytes=2-"
+        ? new Response("cd", { status: 206 })
+        : new Response(new ReadableStream({ pull }, { highWaterMark: 0 }), {
+            headers: { "Playhead-Streamed": "true" },
+          });
+    }
+  };
+  const chunks = [];
+  const request = { path: SEGMENT_PATH, offset: 0, acceptsFragments: true };
+  await viewing.streamResource(request, signal, (chunk) => chunks.push(new TextDecoder().decode(chunk)));
+  assert.deepEqual(chunks, ["ab", "cd"]);
+  assert.match(fleet.requests.find(({ method }) => method === "GET").url, /\?generation=1&stream=true$/);
+  assert.deepEqual(
+    fleet.transfers.map(({ isStreamed }) => isStreamed),
+    [true, false],
+  );
+});
+
 for (const honoursRange of [true, false]) {
   test(`a cut body continues at its next byte, with a host that ${honoursRange ? "honours" : "ignores"} ranges`, async (context) => {
     const { fleet, viewing } = await openViewing(context);
@@ -111,7 +136,9 @@ test("the hold is not part of the transfer time", async (context) => {
   context.mock.method(performance, "now", () => nowMs);
   fleet.intercept = () => void (nowMs += 5000);
   const body = await fetchSegment(viewing);
-  assert.deepEqual(fleet.transfers, [{ holdS: 5, size: 0, byteCount: body.length, durationS: 0, isComplete: false }]);
+  assert.deepEqual(fleet.transfers, [
+    { holdS: 5, size: 0, byteCount: body.length, durationS: 0, isComplete: false, isStreamed: false },
+  ]);
 });
 
 test("held requests release their connections for a statement that has none", async (context) => {
