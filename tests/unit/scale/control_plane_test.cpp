@@ -16,6 +16,7 @@ namespace {
 
 constexpr auto fleet_id = "fleet";
 constexpr int step_count = 60;
+constexpr int upgraded_host_count = 20;
 
 std::int64_t read_setting(const char* name, std::int64_t default_value) {
   const char* const value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
@@ -34,34 +35,41 @@ struct Load {
   double etcd_bytes = 0;
   double busiest_call_count = 0;
   double cpu_ms = 0;
+  /// Over the whole phase, not per second.
+  double peer_count = 0;
+  std::map<std::string, double> sent_counts_by_method;
 };
 
 class ControlPlane {
  public:
-  ControlPlane(std::int64_t host_count, std::int64_t film_count) {
+  ControlPlane() {
     set_log_level("off");
     time_.run_task(loop_, client_->write_key({catalogue_topic.get_key(".fleet"), fleet_id}));
+  }
+  ControlPlane(const ControlPlane&) = delete;
+  ControlPlane& operator=(const ControlPlane&) = delete;
+  ~ControlPlane() { loop_.shut_down(); }
+
+  /// All hosts start within 10 s.
+  void start_hosts(std::int64_t host_count) {
     for (std::int64_t index = 0; index < host_count; ++index) {
-      const HostInfo info{.id = HostId(fmt::format("10.0.{}.{}:8080", index / 250, index % 250)),
-                          .profile = ProfileId("profile"),
-                          .fleet_version = current_fleet_version,
-                          .site = fmt::format("site-{}", index % 3)};
-      const std::filesystem::path data_directory = directory_.get_path() / std::to_string(index);
-      std::filesystem::create_directory(data_directory);
-      live_hosts_.push_back(&hosts_.emplace_back(loop_, network_, etcd_, info, data_directory));
-      loop_.spawn(hosts_.back().cluster.start());
+      live_hosts_.push_back(start_host({.id = HostId(fmt::format("10.0.{}.{}:8080", index / 250, index % 250)),
+                                        .profile = ProfileId("profile"),
+                                        .fleet_version = current_fleet_version,
+                                        .site = fmt::format("site-{}", index % 3)}));
       time_.advance(Duration(10s) / host_count);
     }
     EXPECT_LT(wait_until_converged(), 1min);
+    time_.advance(10s);
+  }
+
+  void add_films(std::int64_t film_count) {
     for (; film_count_ < film_count; ++film_count_) {
       loop_.spawn(add_film(film_count_));
     }
     EXPECT_LT(wait_until_converged(), 1min);
     time_.advance(20s);
   }
-  ControlPlane(const ControlPlane&) = delete;
-  ControlPlane& operator=(const ControlPlane&) = delete;
-  ~ControlPlane() { loop_.shut_down(); }
 
   /// Each second a film is renamed. Every 10 s a host becomes slow, and every 20 s one dies.
   void run_workload() {
@@ -80,6 +88,25 @@ class ControlPlane {
         std::erase(live_hosts_, host);
       }
       time_.advance(1s);
+    }
+  }
+
+  /// Each second a host drains and returns with another profile and an empty disk.
+  void upgrade_hosts() {
+    for (int index = 0; index < upgraded_host_count; ++index) {
+      loop_.spawn(upgrade_host(live_hosts_.at(index)));
+      time_.advance(1s);
+    }
+    time_.advance(10s);
+  }
+
+  /// Cuts off a site from the others and from etcd for 30 s, and then waits 20 s.
+  void interrupt_site() {
+    for (const bool is_cut_off : {true, false}) {
+      for (MeteredHost* host : live_hosts_) {
+        host->is_site_cut_off = is_cut_off && host->cluster.get_membership().get_local_host().site == "site-0";
+      }
+      time_.advance(is_cut_off ? 30s : 20s);
     }
   }
 
@@ -105,6 +132,10 @@ class ControlPlane {
       load.call_bytes += static_cast<double>(traffic.call_bytes) / host_seconds;
       load.etcd_request_count += static_cast<double>(traffic.etcd_request_count) / host_seconds;
       load.etcd_bytes += static_cast<double>(traffic.etcd_bytes) / host_seconds;
+      for (const auto& [method, count] : traffic.sent_counts_by_method) {
+        load.sent_counts_by_method[method] += static_cast<double>(count) / host_seconds;
+      }
+      load.peer_count += static_cast<double>(traffic.peers.size()) * duration_s / host_seconds;
       load.busiest_call_count = std::max(load.busiest_call_count, static_cast<double>(traffic.call_count) / duration_s);
     }
     return load;
@@ -128,6 +159,24 @@ class ControlPlane {
   }
 
  private:
+  MeteredHost* start_host(const HostInfo& info) {
+    const std::filesystem::path data_directory = directory_.get_path() / std::to_string(hosts_.size());
+    std::filesystem::create_directory(data_directory);
+    MeteredHost& host = hosts_.emplace_back(loop_, network_, etcd_, info, data_directory);
+    loop_.spawn(host.cluster.start());
+    return &host;
+  }
+
+  Task<> upgrade_host(MeteredHost*& host) {
+    HostInfo info = host->cluster.get_membership().get_local_host();
+    info.profile = ProfileId("next-profile");
+    co_await host->cluster.begin_drain();
+    co_await host->cluster.leave();
+    host->has_exited = true;
+    co_await loop_.sleep_for(2s);
+    host = start_host(info);
+  }
+
   Task<> add_film(std::int64_t index) {
     static const FilmInfo info = UniformFilm().media.info;
     const FilmRecord record{{.id = get_film_id(index),
@@ -171,41 +220,58 @@ class ControlPlane {
   std::map<FilmId, std::string> titles_;
 };
 
-/// Returns the load of the workload, after which etcd is down for a minute.
-Load run_fleet(std::int64_t host_count) {
-  const auto print_load = [host_count](std::string_view phase, const Load& load) {
+/// Returns the load of each phase.
+std::map<std::string, Load> run_fleet(std::int64_t host_count) {
+  ControlPlane fleet;
+  std::map<std::string, Load> loads;
+  const auto run_phase = [&](const std::string& phase, const std::function<void()>& run) {
+    const Load load = loads[phase] = fleet.measure_load(run);
     fmt::print(
-        "{} hosts, {}: {:.2f} calls, {:.0f} bytes, {:.2f} etcd requests, {:.0f} etcd bytes, {:.2f} ms of CPU; "
-        "the busiest has {:.0f} calls\n",
+        "{} hosts, {}: {:.2f} calls, {:.0f} bytes, {:.2f} etcd requests, {:.0f} etcd bytes, {:.2f} ms of CPU, "
+        "{:.0f} peers; the busiest has {:.0f} calls\n",
         host_count, phase, load.call_count, load.call_bytes, load.etcd_request_count, load.etcd_bytes, load.cpu_ms,
-        load.busiest_call_count);
+        load.peer_count, load.busiest_call_count);
+    for (const auto& [method, count] : load.sent_counts_by_method) {
+      if (count > load.call_count / 20) {
+        fmt::print("  {:.2f} sent of {}\n", count, method);
+      }
+    }
     std::cout.flush();
   };
-  ControlPlane fleet(host_count, read_setting("SCALE_FILM_COUNT", 200));
-  const Load load = fleet.measure_load([&] { fleet.run_workload(); });
-  print_load("workload", load);
+  run_phase("start", [&] { fleet.start_hosts(host_count); });
+  fleet.add_films(read_setting("SCALE_FILM_COUNT", 200));
+  run_phase("workload", [&] { fleet.run_workload(); });
+  EXPECT_LE(fleet.wait_until_converged(), 5s);
+  run_phase("upgrade", [&] { fleet.upgrade_hosts(); });
+  EXPECT_LE(fleet.wait_until_converged(), 5s);
+  run_phase("site outage", [&] { fleet.interrupt_site(); });
   EXPECT_LE(fleet.wait_until_converged(), 5s);
 
-  print_load("etcd down", fleet.measure_load([&] { fleet.interrupt_etcd(1min); }));
+  run_phase("etcd down", [&] { fleet.interrupt_etcd(1min); });
   Duration recovery_duration{};
-  print_load("recovery", fleet.measure_load([&] {
+  run_phase("recovery", [&] {
     fleet.rename_film();
     recovery_duration = fleet.wait_until_converged();
-  }));
+  });
   fmt::print("{} hosts have recovered after {} s\n", host_count, to_seconds(recovery_duration));
   EXPECT_LE(recovery_duration, 30s);
-  return load;
+  return loads;
 }
 
 TEST(ControlPlaneTest, MessagesAndEtcdBytesPerHostGrowByAtMostAQuarter) {
-  const Load small = run_fleet(read_setting("SCALE_SMALL_HOST_COUNT", 32));
-  const Load large = run_fleet(read_setting("SCALE_LARGE_HOST_COUNT", 96));
+  const auto small = run_fleet(read_setting("SCALE_SMALL_HOST_COUNT", 32));
+  const auto large = run_fleet(read_setting("SCALE_LARGE_HOST_COUNT", 96));
 
-  EXPECT_GT(small.call_count, 1);
-  EXPECT_LE(large.call_count, 1.25 * small.call_count);
-  EXPECT_LE(large.call_bytes, 1.25 * small.call_bytes);
-  EXPECT_LE(large.etcd_request_count, 1.25 * small.etcd_request_count);
-  EXPECT_LE(large.etcd_bytes, 1.25 * small.etcd_bytes);
+  for (const char* phase : {"start", "workload", "upgrade", "site outage", "etcd down"}) {
+    EXPECT_GT(small.at(phase).call_count, 1) << phase;
+    EXPECT_LE(large.at(phase).etcd_request_count, 1.25 * small.at(phase).etcd_request_count) << phase;
+  }
+  // In the other phases the number of changes, of which every host must learn, is proportional to the fleet.
+  for (const char* phase : {"workload", "upgrade", "etcd down"}) {
+    EXPECT_LE(large.at(phase).call_count, 1.25 * small.at(phase).call_count) << phase;
+  }
+  EXPECT_LE(large.at("workload").call_bytes, 1.25 * small.at("workload").call_bytes);
+  EXPECT_LE(large.at("workload").etcd_bytes, 1.25 * small.at("workload").etcd_bytes);
 }
 
 }  // namespace

@@ -32,6 +32,12 @@ Disk& get_disk() {
   return disk;
 }
 
+Task<> block_if_exited(EventLoop& loop, const MeteredHost& host) {
+  if (host.has_exited) {
+    co_await loop.sleep_for(1000h);
+  }
+}
+
 class MeteredRpc : public Rpc {
  public:
   MeteredRpc(std::unique_ptr<Rpc> rpc, MeteredHost& host) : rpc_(std::move(rpc)), host_(host) {}
@@ -43,21 +49,30 @@ class MeteredRpc : public Rpc {
     rpc_->register_untyped_method(method, std::bind_front(&MeteredRpc::serve_call, this, std::move(handler)));
   }
   Task<RpcMessage> call_untyped(HostId host, std::string method, RpcMessage request, RpcCallOptions options) override {
-    if (host_.is_cut_off) {
+    co_await block_if_exited(get_loop(), host_);
+    if (is_cut_off_from(host)) {
       co_await get_loop().sleep_for(options.timeout, options.stop);
       throw Error(ErrorCode::timeout, "the caller is cut off");
     }
     count_call(host, request);
+    host_.traffic.sent_counts_by_method[method] += host == get_local_host() ? 0 : 1;
     const RpcMessage reply = co_await rpc_->call_untyped(host, std::move(method), std::move(request), options);
     count_bytes(host, reply);
     co_return reply;
   }
 
  private:
+  bool is_cut_off_from(const HostId& peer) const {
+    return host_.is_cut_off || (host_.is_site_cut_off && host_.cluster.get_host_directory().is_in_other_site(peer));
+  }
+
   Task<RpcMessage> serve_call(Handler handler, RpcMessage request, RpcContext context) {
     count_call(context.caller, request);
-    const RpcMessage reply = co_await handler(std::move(request), context);
-    if (host_.is_cut_off) {
+    const RpcMessage reply = host_.has_exited ? RpcMessage() : co_await handler(std::move(request), context);
+    if (host_.has_exited) {
+      throw Error(ErrorCode::host_unreachable, "the callee has exited");
+    }
+    if (is_cut_off_from(context.caller)) {
       co_await get_loop().sleep_for(1h, context.stop);
     }
     count_bytes(context.caller, reply);
@@ -65,6 +80,7 @@ class MeteredRpc : public Rpc {
   }
 
   void count_call(const HostId& peer, const RpcMessage& request) {
+    host_.traffic.peers.insert(compute_checksum(peer.value));
     host_.traffic.call_count += peer == get_local_host() ? 0 : 1;
     count_bytes(peer, request);
   }
@@ -110,7 +126,8 @@ class MeteredEtcd : public Etcd {
  private:
   template <typename Reply>
   Task<Reply> send_request(Task<Reply> request) {
-    if (host_.is_cut_off) {
+    co_await block_if_exited(loop_, host_);
+    if (host_.is_cut_off || host_.is_site_cut_off) {
       co_await loop_.sleep_for(etcd_request_timeout);
       throw Error(ErrorCode::catalogue_unavailable, "the client is cut off");
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <unordered_set>
+
 #include "fleet/cluster.hpp"
 #include "migration/legacy_catalogue.hpp"
 #include "support/fake_etcd.hpp"
@@ -12,6 +14,9 @@ struct Traffic {
   /// Calls to and from other hosts.
   std::int64_t call_count = 0;
   std::int64_t call_bytes = 0;
+  /// The checksum of each callee and caller, with which a real host would have a connection.
+  std::unordered_set<std::uint64_t> peers;
+  std::map<std::string, std::int64_t> sent_counts_by_method;
   std::int64_t etcd_request_count = 0;
   /// The keys and values, and an estimate of each request's HTTP and JSON framing.
   std::int64_t etcd_bytes = 0;
@@ -26,6 +31,10 @@ struct MeteredHost {
   Traffic traffic;
   /// Calls and requests time out, as if the host were dead.
   bool is_cut_off = false;
+  /// The same, except for calls within the host's site.
+  bool is_site_cut_off = false;
+  /// Calls and requests never return, so the object takes little CPU time after another has replaced it.
+  bool has_exited = false;
   std::unique_ptr<Rpc> rpc;
   Storage storage;
   Cluster cluster;
