@@ -3,6 +3,7 @@
 #include <set>
 
 #include "core/ids.hpp"
+#include "core/log.hpp"
 #include "store/hang_detector.hpp"
 #include "store/read_runner.hpp"
 
@@ -24,6 +25,28 @@ class DiskMonitor {
   /// Watches the operations that change the disk. Reads go on while those hang, and the reverse.
   HangDetector& get_operations() { return operations_; }
   ReadRunner& get_reads() { return reads_; }
+
+  /// Returns `files.list_film(film)`, as the read `read_name`. If that has errors, it reports a failure and adds `film`
+  /// to `suspect_films`.
+  template <typename Files>
+  Task<typename Files::FilmListing> list_film(const Files& files, FilmId film, std::string read_name,
+                                              std::set<FilmId>& suspect_films) {
+    typename Files::FilmListing listing;
+    try {
+      listing = co_await reads_.run_read(std::move(read_name), [&files, film](ReadRunner::Progress& progress) {
+        return files.list_film(film, [&progress] { ++progress; });
+      });
+    } catch (const std::system_error& error) {
+      listing.errors.emplace_back(error.what());
+    }
+    if (!listing.errors.empty()) {
+      if (suspect_films.insert(film).second) {
+        log_error("store_unreadable", {{"film", film}, {"message", listing.errors.front()}});
+      }
+      report_failure(film);
+    }
+    co_return listing;
+  }
 
   DiskState get_state() const { return state_; }
   void set_state(DiskState state) {

@@ -208,22 +208,8 @@ Task<std::vector<FilmId>> SegmentStore::list_stored_films() {
   co_return films;
 }
 
-Task<SegmentFiles::FilmListing> SegmentStore::list_film(FilmId film) {
-  SegmentFiles::FilmListing listing;
-  try {
-    listing = co_await reads_.run_read("film " + film.value, [this, film](ReadRunner::Progress& progress) {
-      return files_.list_film(film, [&progress] { ++progress; });
-    });
-  } catch (const std::system_error& error) {
-    listing.errors.emplace_back(error.what());
-  }
-  if (!listing.errors.empty()) {
-    if (suspect_films_.insert(film).second) {
-      log_error("store_unreadable", {{"film", film}, {"message", listing.errors.front()}});
-    }
-    monitor_.report_failure(film);
-  }
-  co_return listing;
+Task<SegmentFiles::FilmListing> SegmentStore::list_film(const FilmId& film) {
+  return monitor_.list_film(files_, film, "film " + film.value, suspect_films_);
 }
 
 Task<> SegmentStore::load_table() {

@@ -95,7 +95,7 @@ class SegmentStore : private QuotaConsumer {
   /// Lists an unlisted file if it is intact. Returns false if that should be tried again.
   Task<bool> recover_file(SegmentKey key);
   Task<std::vector<FilmId>> list_stored_films();
-  Task<SegmentFiles::FilmListing> list_film(FilmId film);
+  Task<SegmentFiles::FilmListing> list_film(const FilmId& film);
   bool is_loaded(const FilmId& film) const { return loaded_.is_ready() || loaded_films_.contains(film); }
   Task<> load_table();
   Task<> load_film(FilmId film);

@@ -100,7 +100,7 @@ class SourceStore : private QuotaConsumer {
 
   Task<> load_copies();
   Task<std::vector<FilmId>> list_stored_films();
-  Task<SourceFiles::FilmListing> list_film(FilmId film);
+  Task<SourceFiles::FilmListing> list_film(const FilmId& film);
   Task<> rescan_film(FilmId film);
   /// Lists an unlisted chunk if it is intact. Returns false if that should be tried again.
   Task<bool> recover_chunk(SegmentKey key);

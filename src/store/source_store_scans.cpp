@@ -34,22 +34,8 @@ Task<std::vector<FilmId>> SourceStore::list_stored_films() {
   co_return std::vector<FilmId>();
 }
 
-Task<SourceFiles::FilmListing> SourceStore::list_film(FilmId film) {
-  SourceFiles::FilmListing listing;
-  try {
-    listing = co_await monitor_.get_reads().run_read(
-        "source " + film.value,
-        [this, film](ReadRunner::Progress& progress) { return files_.list_film(film, [&progress] { ++progress; }); });
-  } catch (const std::system_error& error) {
-    listing.errors.emplace_back(error.what());
-  }
-  if (!listing.errors.empty()) {
-    if (suspect_films_.insert(film).second) {
-      log_error("store_unreadable", {{"film", film}, {"message", listing.errors.front()}});
-    }
-    monitor_.report_failure(film);
-  }
-  co_return listing;
+Task<SourceFiles::FilmListing> SourceStore::list_film(const FilmId& film) {
+  return monitor_.list_film(files_, film, "source " + film.value, suspect_films_);
 }
 
 Task<> SourceStore::load_copies() {
