@@ -1,14 +1,10 @@
 #include "library/chunk_reader.hpp"
 
-#include "cluster/hedged_search.hpp"
-
 namespace playhead {
 namespace {
 
 constexpr std::size_t cached_chunk_count = 24;
 constexpr std::int64_t read_ahead_chunk_count = 4;
-constexpr Duration read_timeout = 10s;
-constexpr Duration hedge_delay = 300ms;
 
 Task<Bytes> wait_for_slice(Future<OptionalSegment> read, ByteRange chunk_range, ByteRange range, std::stop_token stop) {
   const OptionalSegment chunk = co_await read.get(no_deadline, std::move(stop));
@@ -21,7 +17,7 @@ Task<Bytes> wait_for_slice(Future<OptionalSegment> read, ByteRange chunk_range, 
 }  // namespace
 
 ChunkReader::ChunkReader(const LibraryContext& context, SourceStore& store)
-    : context_(context), store_(store), tree_(context), cache_(cached_chunk_count) {}
+    : context_(context), store_(store), tree_(context, store), cache_(cached_chunk_count) {}
 
 Task<Bytes> ChunkReader::read_range(const FilmId& film, const SourceFile& file, const HostCopies& copies,
                                     ByteRange range, std::stop_token stop) {
@@ -79,48 +75,11 @@ Future<OptionalSegment> ChunkReader::start_read(const SegmentKey& key, std::vect
 }
 
 Task<OptionalSegment> ChunkReader::read_into_cache(SegmentKey key, std::vector<Holder> holders) {
-  OptionalSegment chunk = co_await read_from_any(key, holders);
+  OptionalSegment chunk = co_await tree_.read_chunk(key, std::move(holders));
   if (!chunk) {
     cache_.erase(key);
   }
   co_return chunk;
-}
-
-Task<OptionalSegment> ChunkReader::read_from_any(const SegmentKey& key, const std::vector<Holder>& holders) {
-  const auto is_remote_copy = [&](const Holder& holder) {
-    return holder.source && holder.source == holders.front().source && !context_.hosts.is_local(holder.host);
-  };
-  if (!holders.empty() && std::ranges::all_of(holders, is_remote_copy)) {
-    std::vector<HostId> hosts;
-    std::ranges::transform(holders, std::back_inserter(hosts), &Holder::host);
-    SegmentKey copy_key = key;
-    copy_key.track.profile = CopyKey{key.track.film, *holders.front().source}.get_profile();
-    return tree_.read_chunk(std::move(copy_key), std::move(hosts));
-  }
-  std::vector<SearchAttempt<ChecksummedBytes>> attempts;
-  attempts.reserve(holders.size());
-  for (const Holder& holder : holders) {
-    attempts.emplace_back(std::bind_front(&ChunkReader::read_from_host, this, key, holder, TrafficClass::bulk));
-  }
-  return search_with_hedging(context_.loop, std::move(attempts), hedge_delay);
-}
-
-Task<OptionalSegment> ChunkReader::read_from_host(SegmentKey key, Holder holder, TrafficClass traffic,
-                                                  std::stop_token stop) {
-  key.track.profile = CopyKey{key.track.film, holder.source.value_or(SourceId())}.get_profile();
-  // CopyHolder finds the copy that a key without a source means.
-  if (context_.hosts.is_local(holder.host) && key.track.profile != source_chunk_profile) {
-    try {
-      co_return co_await store_.read_chunk(key);
-    } catch (const std::system_error&) {
-      // The store has logged it.
-      co_return std::nullopt;
-    }
-  }
-  const RpcCallOptions options{read_timeout, std::move(stop), traffic};
-  const auto reply = co_await (holder.source ? context_.hosts.try_call(holder.host, read_chunk_method, key, options)
-                                             : context_.hosts.try_call(holder.host, copy_method, {key, true}, options));
-  co_return reply ? co_await receive_segment(context_.loop, key, *reply) : std::nullopt;
 }
 
 }  // namespace playhead

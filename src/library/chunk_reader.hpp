@@ -11,11 +11,7 @@ namespace playhead {
 /// Reads source chunks from this disk, or else from a host that has them.
 class ChunkReader {
  public:
-  struct Holder {
-    HostId host;
-    /// See HostCopy::source.
-    std::optional<SourceId> source;
-  };
+  using Holder = ChunkTree::Holder;
 
   ChunkReader(const LibraryContext& context, SourceStore& store);
 
@@ -25,7 +21,7 @@ class ChunkReader {
                          std::stop_token stop);
   /// Reads one chunk without caching it, as background traffic.
   Task<OptionalSegment> read_chunk(SegmentKey key, Holder holder) {
-    return read_from_host(std::move(key), std::move(holder), TrafficClass::background, {});
+    return tree_.read_from_holder(std::move(key), std::move(holder), TrafficClass::background, {});
   }
   /// Returns the reachable hosts that have `chunk`, this one first.
   std::vector<Holder> list_holders(const SourceFile& file, const HostCopies& copies, SegmentIndex chunk) const;
@@ -35,8 +31,6 @@ class ChunkReader {
  private:
   Future<OptionalSegment> start_read(const SegmentKey& key, std::vector<Holder> holders);
   Task<OptionalSegment> read_into_cache(SegmentKey key, std::vector<Holder> holders);
-  Task<OptionalSegment> read_from_any(const SegmentKey& key, const std::vector<Holder>& holders);
-  Task<OptionalSegment> read_from_host(SegmentKey key, Holder holder, TrafficClass traffic, std::stop_token stop);
 
   const LibraryContext& context_;
   SourceStore& store_;

@@ -2,6 +2,7 @@
 
 #include "cluster/hedged_search.hpp"
 #include "cluster/relay_selection.hpp"
+#include "library/library_protocol.hpp"
 
 namespace playhead {
 namespace {
@@ -19,8 +20,9 @@ constexpr Duration relay_hedge_delay = 1s;
 
 }  // namespace
 
-ChunkTree::ChunkTree(const LibraryContext& context)
+ChunkTree::ChunkTree(const LibraryContext& context, SourceStore& store)
     : context_(context),
+      store_(store),
       popular_films_(context.loop, popular_film_lifetime),
       demands_(tracked_chunk_count),
       relayed_chunks_(relayed_chunk_count) {
@@ -28,8 +30,16 @@ ChunkTree::ChunkTree(const LibraryContext& context)
                               [this](Request request, const RpcContext&) { return serve_request(std::move(request)); });
 }
 
-Task<OptionalSegment> ChunkTree::read_chunk(SegmentKey key, std::vector<HostId> holders) {
-  Request request{std::move(key), std::move(holders)};
+Task<OptionalSegment> ChunkTree::read_chunk(SegmentKey key, std::vector<Holder> holders) {
+  const auto is_remote_copy = [&](const Holder& holder) {
+    return holder.source && holder.source == holders.front().source && !context_.hosts.is_local(holder.host);
+  };
+  if (holders.empty() || !std::ranges::all_of(holders, is_remote_copy)) {
+    co_return co_await read_from_holders(key, holders);
+  }
+  key.track.profile = CopyKey{key.track.film, *holders.front().source}.get_profile();
+  Request request{std::move(key)};
+  std::ranges::transform(holders, std::back_inserter(request.holders), &Holder::host);
   const FilmId& film = request.key.track.film;
   if (!popular_films_.contains(film)) {
     std::vector<SearchAttempt<ChecksummedBytes>> attempts;
@@ -90,22 +100,40 @@ Task<OptionalSegment> ChunkTree::read_through_relay(const Request& request) {
           std::bind_front(&ChunkTree::ask_host, this, *relay, Request{request.key, request.holders, level}));
     }
   }
-  attempts.emplace_back([this, request](const std::stop_token&) { return read_from_holders(request); });
+  std::vector<Holder> holders;
+  for (const HostId& host : context_.hosts.sort_by_proximity(request.holders)) {
+    holders.push_back({host, get_copy_key(request.key.track).source});
+  }
+  attempts.emplace_back(
+      [this, key = request.key, holders](const std::stop_token&) { return read_from_holders(key, holders); });
   return search_with_hedging(context_.loop, std::move(attempts), relay_hedge_delay);
 }
 
-Task<OptionalSegment> ChunkTree::read_from_holders(Request request) {
-  const auto read_from_holder = [](ChunkTree& tree, HostId holder, SegmentKey key,
-                                   std::stop_token stop) -> Task<OptionalSegment> {
-    const RpcCallOptions options{call_timeout, std::move(stop), TrafficClass::bulk};
-    const auto reply = co_await tree.context_.hosts.try_call(holder, read_chunk_method, key, options);
-    co_return reply ? co_await receive_segment(tree.context_.loop, key, *reply) : std::nullopt;
-  };
+Task<OptionalSegment> ChunkTree::read_from_holders(const SegmentKey& key, const std::vector<Holder>& holders) {
   std::vector<SearchAttempt<ChecksummedBytes>> attempts;
-  for (const HostId& holder : context_.hosts.sort_by_proximity(std::move(request.holders))) {
-    attempts.emplace_back(std::bind_front(read_from_holder, std::ref(*this), holder, request.key));
+  attempts.reserve(holders.size());
+  for (const Holder& holder : holders) {
+    attempts.emplace_back(std::bind_front(&ChunkTree::read_from_holder, this, key, holder, TrafficClass::bulk));
   }
   return search_with_hedging(context_.loop, std::move(attempts), holder_hedge_delay);
+}
+
+Task<OptionalSegment> ChunkTree::read_from_holder(SegmentKey key, Holder holder, TrafficClass traffic,
+                                                  std::stop_token stop) {
+  key.track.profile = CopyKey{key.track.film, holder.source.value_or(SourceId())}.get_profile();
+  // CopyHolder finds the copy that a key without a source means.
+  if (context_.hosts.is_local(holder.host) && key.track.profile != source_chunk_profile) {
+    try {
+      co_return co_await store_.read_chunk(key);
+    } catch (const std::system_error&) {
+      // The store has logged it.
+      co_return std::nullopt;
+    }
+  }
+  const RpcCallOptions options{call_timeout, std::move(stop), traffic};
+  const auto reply = co_await (holder.source ? context_.hosts.try_call(holder.host, read_chunk_method, key, options)
+                                             : context_.hosts.try_call(holder.host, copy_method, {key, true}, options));
+  co_return reply ? co_await receive_segment(context_.loop, key, *reply) : std::nullopt;
 }
 
 Task<OptionalSegment> ChunkTree::ask_host(HostId host, Request request, std::stop_token stop) {

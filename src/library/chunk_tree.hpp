@@ -4,6 +4,7 @@
 #include "core/lru_cache.hpp"
 #include "library/library_context.hpp"
 #include "replication/segment_messages.hpp"
+#include "store/source_store.hpp"
 
 namespace playhead {
 
@@ -14,10 +15,18 @@ namespace playhead {
 /// so the whole fleet carries and caches a premiere, and viewers need not be at the same position.
 class ChunkTree {
  public:
-  explicit ChunkTree(const LibraryContext& context);
+  struct Holder {
+    HostId host;
+    /// See HostCopy::source.
+    std::optional<SourceId> source;
+  };
 
-  /// `key` names the copy, and `holders` are the hosts that have the chunk, the nearest first.
-  Task<OptionalSegment> read_chunk(SegmentKey key, std::vector<HostId> holders);
+  ChunkTree(const LibraryContext& context, SourceStore& store);
+
+  /// `holders` have the chunk, the nearest first. Relays are used only if all are other hosts with the same source.
+  Task<OptionalSegment> read_chunk(SegmentKey key, std::vector<Holder> holders);
+  /// Reads the copy of `holder`, which does not refuse.
+  Task<OptionalSegment> read_from_holder(SegmentKey key, Holder holder, TrafficClass traffic, std::stop_token stop);
 
  private:
   enum class Level : std::uint8_t { group, site, holder };
@@ -40,11 +49,11 @@ class ChunkTree {
   std::optional<HostId> find_relay(const SegmentKey& key, Level level) const;
   /// Asks the first relay from `request.level` on, and the holders if that fails or is late.
   Task<OptionalSegment> read_through_relay(const Request& request);
-  /// The holders do not refuse.
-  Task<OptionalSegment> read_from_holders(Request request);
+  Task<OptionalSegment> read_from_holders(const SegmentKey& key, const std::vector<Holder>& holders);
   Task<OptionalSegment> ask_host(HostId host, Request request, std::stop_token stop);
 
   const LibraryContext& context_;
+  SourceStore& store_;
   ExpiringSet<FilmId> popular_films_;
   LruCache<SegmentKey, Demand> demands_;
   /// The level is in the key, because a group's relay may wait for a host that waits for it as the site's.
