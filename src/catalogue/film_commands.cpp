@@ -39,6 +39,7 @@ void erase_outdated_marks(FilmEntry& imported, const FilmEntry& current) {
 
 constexpr auto reserve_name = "removal-reserve";
 constexpr std::size_t reserve_size = 1 << 20;
+constexpr Duration removal_save_timeout = 2s;
 
 /// Returns `request` with the metainfo of the film in the trash, if `request` is a magnet link. Its swarm may be dead,
 /// and indexing cannot read the trash without the metainfo.
@@ -221,6 +222,15 @@ Task<> FilmCatalogue::remove_film(FilmId film, RemovalOptions options) {
   if (needs_reserve) {
     co_await run_blocking(loop_, [this] { context_.files.remove_file(reserve_name); });
     co_await edit_entry(film, EditKind::other, editor);
+  }
+  try {
+    // etcd may lose its data, and this host its memory, before any other host has the removal.
+    if (context_.etcd != nullptr) {
+      co_await start_task(loop_, map_.get_copy().save_item(film.value)).get(loop_.now() + removal_save_timeout);
+    }
+  } catch (const std::runtime_error& error) {
+    // A removal must work while the disk is full.
+    log_warning("catalogue_snapshot_failed", {{"reason", error.what()}});
   }
   if (options.ends_episodes || (record && record->is_file_undecided)) {
     // The relay may be on a stalled host.

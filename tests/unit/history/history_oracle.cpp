@@ -102,7 +102,9 @@ void HistoryOracle::record_confirmed_removal(Host& host, const Withdrawal& withd
   // etcd may have stored the removal, and lost it while its reply was in transit.
   const std::string stored = host.fleet.etcd.get_value(catalogue_topic.get_key(withdrawal.film.value));
   const bool is_etcd_lost = withdrawal.is_etcd_lost && (stored.empty() || !has_removal(Json::parse(stored), previous));
-  confirmed_removals_.push_back({machine->first, host.fleet_index, withdrawal.film, previous, false, is_etcd_lost});
+  const bool is_disk_failing = host.disk.remaining_operation_count < 0;
+  confirmed_removals_.push_back(
+      {machine->first, host.fleet_index, withdrawal.film, previous, is_disk_failing, is_etcd_lost});
 }
 
 void HistoryOracle::record_transfer(int fleet_index) { transfer_times_.at(fleet_index) = fleets_.time.now(); }
@@ -116,9 +118,9 @@ void HistoryOracle::record_etcd_loss(int fleet_index) {
   }
 }
 
-void HistoryOracle::record_kill(int machine) {
+void HistoryOracle::record_catalogue_loss(int machine) {
   for (ConfirmedRemoval& removal : confirmed_removals_) {
-    removal.is_host_killed = removal.is_host_killed || removal.machine == machine;
+    removal.is_disk_lost = removal.is_disk_lost || removal.machine == machine;
   }
 }
 
@@ -128,6 +130,7 @@ void HistoryOracle::record_disk_replacement(int machine, bool is_backup) {
 }
 
 void HistoryOracle::record_move(int machine, int previous_fleet_index) {
+  record_catalogue_loss(machine);
   disk_change_time_ = departure_times_.at(previous_fleet_index) = fleets_.time.now();
   for (Debts& debts : std::views::values(debts_[machine])) {
     for (Debt& debt : std::views::values(debts)) {
@@ -337,12 +340,13 @@ std::string HistoryOracle::describe_film_divergence(int fleet_index, const FilmI
   }
   for (const ConfirmedRemoval& removal : confirmed_removals_) {
     if (removal.fleet_index != fleet_index || removal.film != film || removal.previous.fleet_id != entry.fleet_id ||
-        (removal.is_host_killed && removal.is_etcd_lost)) {
+        has_removal(entry, removal.previous)) {
       continue;
     }
-    if (!has_removal(entry, removal.previous)) {
+    if (!removal.is_disk_lost || !removal.is_etcd_lost) {
       return fmt::format("the removal of film {} is undone. ", film);
     }
+    ++counts["excused_removal_checks"];
   }
   return "";
 }

@@ -36,7 +36,8 @@ class HistoryOracle {
   /// Call it before a disk or an export of the other fleet arrives in this one.
   void record_transfer(int fleet_index);
   void record_etcd_loss(int fleet_index);
-  void record_kill(int machine);
+  /// Call it when the catalogue's files on `machine` are deleted, replaced or moved to the other fleet.
+  void record_catalogue_loss(int machine);
   void record_backup(int machine) { backup_debts_[machine] = debts_[machine]; }
   void record_disk_replacement(int machine, bool is_backup);
   /// Call it after the machine's fleet has changed.
@@ -75,8 +76,8 @@ class HistoryOracle {
     int fleet_index = 0;
     FilmId film;
     FilmEntry previous;
-    /// Both have lost the removal, or may have.
-    bool is_host_killed = false;
+    /// The disk of the host that has confirmed it, and etcd, have lost the removal or may have.
+    bool is_disk_lost = false;
     bool is_etcd_lost = false;
   };
 

@@ -197,7 +197,6 @@ class History : public HistoryFleets {
   }
 
   void kill_host(int machine) {
-    oracle.record_kill(machine);
     // Its commands end in its destructor, and the oracle then reads the remaining hosts.
     std::ignore = hosts.extract(machine);
   }
@@ -278,6 +277,7 @@ class History : public HistoryFleets {
   void delete_catalogue_files(int machine) {
     record_action("lose_catalogue_files", std::to_string(machine));
     kill_host(machine);
+    oracle.record_catalogue_loss(machine);
     for (const char* name : {"catalogue", "torrents"}) {
       fs::remove_all(get_data_directory(machine) / name);
     }
