@@ -15,3 +15,7 @@ target_link_libraries(rpc-benchmark PRIVATE playhead_net)
 add_executable(placement-benchmark placement_benchmark.cpp)
 set_target_properties(placement-benchmark PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
 target_link_libraries(placement-benchmark PRIVATE playhead_cluster)
+
+add_executable(etcd-load etcd_load.cpp)
+set_target_properties(etcd-load PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+target_link_libraries(etcd-load PRIVATE playhead_cluster CLI11::CLI11)

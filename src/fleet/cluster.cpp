@@ -5,6 +5,7 @@
 #include "cluster/membership/etcd_membership.hpp"
 #include "cluster/membership/former_host_poller.hpp"
 #include "cluster/membership/host_placement.hpp"
+#include "cluster/membership/token_exchange.hpp"
 #include "core/hash.hpp"
 #include "net/url.hpp"
 #include "replication/fleet_segments.hpp"
@@ -96,6 +97,7 @@ struct Cluster::Parts {
     if (etcd) {
       membership.emplace(loop, rpc, *etcd, hosts, files, options.lease_time_to_live, !catalogue.get_films().empty());
       former_host_poller.emplace(rpc, hosts, *membership);
+      token_exchange.emplace(rpc, hosts, *etcd);
     }
     revocations.emplace(catalogue.get_context(), etcd ? &*membership : nullptr);
     if (etcd && hosts.get_fleet_size() == 1 &&
@@ -135,6 +137,7 @@ struct Cluster::Parts {
   FleetSegments segments;
   std::optional<EtcdMembership> membership;
   std::optional<FormerHostPoller> former_host_poller;
+  std::optional<TokenExchange> token_exchange;
   std::optional<ReplicatedRevocations> revocations;
   /// A new registration makes the other replica hosts offer their segments again.
   Subscription space_subscription = storage.subscribe_regained_space([this] {

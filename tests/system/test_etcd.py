@@ -206,13 +206,38 @@ def secure_cluster(environment):
     return Cluster(etcd, config)
 
 
-def test_fleet_uses_tls_and_authenticates_again_after_etcd_restarts(environment, secure_cluster):
-    hosts = secure_cluster.hosts = [environment.start_host(secure_cluster.config) for _ in range(2)]
+def test_fleet_uses_tls_and_shares_two_logins_after_etcd_restarts(environment, secure_cluster):
+    hosts = secure_cluster.hosts = [environment.start_host(secure_cluster.config) for _ in range(4)]
     secure_cluster.wait_until_converged()
     wait_for_film(hosts[1], add_magnet(hosts[0], 1))
     secure_cluster.etcd.kill()
     secure_cluster.etcd.start()
-    wait_for_film(hosts[1], add_magnet(hosts[0], 2))
+    for number, host in enumerate(hosts, 2):
+        wait_for_film(hosts[1], add_magnet(host, number))
+
+    login_counts = sorted(len(host.list_events("etcd_logged_in")) for host in hosts)
+    # A host with an empty disk knows no other host at its start, so it logs in once.
+    assert login_counts[:2] == [1, 1] and login_counts[2] > 1
+
+
+def test_host_with_a_wrong_password_gets_no_token_from_other_hosts(environment, secure_cluster):
+    hosts = secure_cluster.hosts = [environment.start_host(secure_cluster.config) for _ in range(3)]
+    secure_cluster.wait_until_converged()
+    wrong_password_file = environment.directory / "wrong-password"
+    wrong_password_file.write_text("wrong-password")
+    # Two of the hosts issue tokens, and the third asks them.
+    for host in hosts:
+        password_file = host.config["cluster.etcd_password_file"]
+        host.kill()
+        host.config["cluster.etcd_password_file"] = wrong_password_file
+        host.spawn()
+        wait_until(
+            lambda: any("authentication failed" in event["reason"] for event in host.list_events("etcd_unavailable")),
+            "etcd to refuse the login",
+        )
+        host.kill()
+        host.config["cluster.etcd_password_file"] = password_file
+        host.start()
 
 
 def test_host_replaces_a_token_whose_raft_index_a_restored_etcd_has_not_reached(environment, secure_cluster):

@@ -94,6 +94,18 @@ class Etcd {
     }
   };
 
+  /// Asks another host for its token.
+  struct TokenRequest {
+    /// Of the user and the password, so that only a host that could log in itself gets the token.
+    std::string credentials_digest;
+    /// The last token that etcd has refused, if any.
+    std::string refused_token;
+
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE(TokenRequest, credentials_digest, refused_token)
+  };
+  /// Returns an empty string if no other host supplies a token.
+  using TokenFetcher = std::function<Task<std::string>(TokenRequest)>;
+
   using ChangeHandler = std::function<void(const std::vector<EtcdEntry>&)>;
 
   virtual ~Etcd() = default;
@@ -117,6 +129,12 @@ class Etcd {
   /// Returns false if the lease has expired.
   virtual Task<bool> renew_lease(LeaseId lease) = 0;
   virtual Task<> revoke_lease(LeaseId lease) = 0;
+
+  /// The client calls `fetch_token` before each login, and skips the login if that returns a token.
+  virtual void set_token_fetcher(const TokenFetcher& /*fetch_token*/) {}
+  /// Returns a token that etcd has just accepted and that is not the refused one, or an empty string if this client's
+  /// credentials differ.
+  virtual Task<std::string> share_token(TokenRequest /*request*/) { co_return ""; }
 
   /// A missing key has an empty value and revision 0.
   Task<EtcdEntry> read_key(std::string key) {

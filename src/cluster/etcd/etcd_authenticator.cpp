@@ -5,6 +5,7 @@
 #include "cluster/etcd/etcd_gateway.hpp"
 #include "core/base64.hpp"
 #include "core/file.hpp"
+#include "core/hash.hpp"
 
 namespace playhead {
 namespace {
@@ -26,7 +27,7 @@ Task<std::string> EtcdAuthenticator::get_token(std::size_t endpoint_index) {
   Login& login = logins_[endpoint_index];
   while (!options_.user.empty() && token_.empty()) {
     if (!login.result || (login.result->is_ready() && loop_.now() >= login.retry_time)) {
-      login.result = start_task(loop_, log_in(endpoint_index));
+      login.result = start_task(loop_, acquire_token(endpoint_index));
     }
     co_await login.result->get(deadline);
   }
@@ -34,8 +35,24 @@ Task<std::string> EtcdAuthenticator::get_token(std::size_t endpoint_index) {
 }
 
 void EtcdAuthenticator::discard_token(const std::string& token) {
-  if (token == token_) {
-    token_.clear();
+  if (!token.empty() && token == token_) {
+    refused_token_ = std::exchange(token_, "");
+  }
+}
+
+std::string EtcdAuthenticator::compute_credentials_digest() const {
+  return encode_hex(compute_sha256(options_.user + '\0' + password_));
+}
+
+Task<> EtcdAuthenticator::acquire_token(std::size_t endpoint_index) {
+  if (fetch_token_) {
+    const Etcd::TokenRequest request{compute_credentials_digest(), refused_token_};
+    if (std::string token = co_await fetch_token_(request); token_.empty()) {
+      token_ = std::move(token);
+    }
+  }
+  if (token_.empty()) {
+    co_await log_in(endpoint_index);
   }
 }
 
@@ -50,6 +67,7 @@ Task<> EtcdAuthenticator::log_in(std::size_t endpoint_index) {
     if (token_.empty()) {
       throw Error(ErrorCode::catalogue_unavailable, "the reply to a login has no token");
     }
+    log_info("etcd_logged_in");
     login.backoff.reset();
   } catch (const std::exception& exception) {
     // A connection that has failed has cost etcd nothing.

@@ -19,6 +19,9 @@ class EtcdAuthenticator {
   /// Returns the token, which is empty if no user is configured. Without one, it logs in at that endpoint, and throws
   /// if that has failed or is still in progress after `etcd_request_timeout`.
   Task<std::string> get_token(std::size_t endpoint_index);
+  /// See Etcd::set_token_fetcher().
+  void set_token_fetcher(const Etcd::TokenFetcher& fetch_token) { fetch_token_ = fetch_token; }
+  std::string compute_credentials_digest() const;
   /// Has no effect if `token` has been replaced already.
   void discard_token(const std::string& token);
   /// Call it after a timeout. A simple token names a Raft index, and an etcd that has been restored or emptied does not
@@ -32,6 +35,7 @@ class EtcdAuthenticator {
     ExponentialBackoff backoff{1s, 60s};
   };
 
+  Task<> acquire_token(std::size_t endpoint_index);
   Task<> log_in(std::size_t endpoint_index);
   Task<> check_token(std::size_t endpoint_index, std::string token);
   /// Returns whether a read gets any response within the timeout, and throws if its connection fails.
@@ -42,6 +46,8 @@ class EtcdAuthenticator {
   const EtcdOptions& options_;
   std::string password_;
   std::string token_;
+  std::string refused_token_;
+  Etcd::TokenFetcher fetch_token_;
   /// By endpoint.
   std::vector<Login> logins_;
   std::optional<Future<>> token_check_;

@@ -153,6 +153,18 @@ class EtcdClient : public Etcd {
 
   Task<> revoke_lease(LeaseId lease) override { co_await call("lease/revoke", {{"ID", std::to_string(lease)}}); }
 
+  void set_token_fetcher(const TokenFetcher& fetch_token) override { authenticator_.set_token_fetcher(fetch_token); }
+
+  Task<std::string> share_token(TokenRequest request) override {
+    if (request.credentials_digest != authenticator_.compute_credentials_digest()) {
+      co_return "";
+    }
+    authenticator_.discard_token(request.refused_token);
+    // This replaces a token that etcd no longer accepts.
+    co_await read_key("token-check");
+    co_return co_await authenticator_.get_token(session_->endpoint_index);
+  }
+
  private:
   struct Session {
     std::size_t endpoint_index = 0;
