@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <csignal>
+#include <ranges>
 #include <thread>
 
 #include <boost/algorithm/string/split.hpp>
@@ -121,7 +122,10 @@ class Host {
 
   /// Returns whether the host has stopped in order to restart.
   bool run() {
-    protect_fleet_addresses();
+    protect_etcd_addresses();
+    swarm_->set_fleet_addresses({server_.get_address().to_string()});
+    const auto hosts = std::views::keys(membership_.get_hosts());
+    protect_host_addresses({hosts.begin(), hosts.end()});
     server_.start({.handle_request = std::bind_front(&Host::handle_request, this),
                    .allows_upload = std::bind_front(&Edge::allows_upload, &edge_),
                    .accept_upgrade = std::bind_front(&SocketRpc::accept_upgrade, &rpc_),
@@ -228,12 +232,19 @@ class Host {
     return description;
   }
 
-  void protect_fleet_addresses() {
-    const std::set<std::string>& etcd_urls = cluster_.get_etcd_addresses().get_urls();
-    std::vector<std::string> addresses(etcd_urls.begin(), etcd_urls.end());
-    addresses.push_back(server_.get_address().to_string());
-    for (const auto& [id, host] : membership_.get_hosts()) {
+  void protect_etcd_addresses() {
+    const std::set<std::string>& urls = cluster_.get_etcd_addresses().get_urls();
+    swarm_->set_fleet_addresses({urls.begin(), urls.end()});
+  }
+
+  void protect_host_addresses(const std::set<HostId>& hosts) {
+    std::vector<std::string> addresses;
+    for (const HostId& id : hosts) {
       addresses.push_back(id.value);
+      if (!membership_.get_hosts().contains(id)) {
+        continue;
+      }
+      const HostInfo& host = membership_.get_hosts().at(id);
       // With `loopback_only`, no name but localhost may be looked up.
       if (!host.public_url.ends_with("//" + id.value) &&
           (!config_.swarm.loopback_only || is_loopback_url(host.public_url))) {
@@ -241,7 +252,6 @@ class Host {
       }
       std::ranges::copy(host.interface_addresses, std::back_inserter(addresses));
     }
-    std::ranges::transform(membership_.get_lost_hosts(), std::back_inserter(addresses), &HostId::value);
     swarm_->set_fleet_addresses(std::move(addresses));
   }
 
@@ -281,8 +291,9 @@ class Host {
                                       StateFiles(storage_.get_disk(), directory_),
                                       config_.store.trash_retention}};
   Library& library_ = source_manager_.get_library();
-  Subscription fleet_changes_ = membership_.subscribe([this] { protect_fleet_addresses(); });
-  Subscription etcd_changes_ = cluster_.get_etcd_addresses().subscribe([this] { protect_fleet_addresses(); });
+  Subscription fleet_changes_ =
+      cluster_.get_host_directory().subscribe_hosts(std::bind_front(&Host::protect_host_addresses, this));
+  Subscription etcd_changes_ = cluster_.get_etcd_addresses().subscribe([this] { protect_etcd_addresses(); });
   Production production_{loop_, rpc_, membership_, catalogue_, segments_, source_manager_, directory_, config_.encoder};
   HostHealth health_{loop_,
                      {std::bind_front(&WorkerLauncher::check_workers, &production_.get_launcher()),

@@ -6,7 +6,7 @@
 #include <stop_token>
 #include <vector>
 
-#include "cluster/host_info.hpp"
+#include "cluster/host_summary.hpp"
 #include "core/error.hpp"
 #include "core/subscription.hpp"
 
@@ -19,6 +19,8 @@ class Membership {
 
   /// The registered hosts, always including this one.
   virtual const std::map<HostId, HostInfo>& get_hosts() const = 0;
+  /// Describes get_hosts().
+  virtual const HostSummary& get_summary() const = 0;
   virtual const HostInfo& get_local_host() const = 0;
   /// Returns the first `count` hosts in the rendezvous order of `key`, leaving out unreachable hosts, and draining
   /// hosts unless no other is left. The result is never empty. The order is for work, so it ignores labels and quotas.
@@ -53,11 +55,7 @@ class Membership {
   /// Calls `on_change` after hosts have joined, left, begun draining, or changed reachability.
   virtual Subscription subscribe(std::function<void()> on_change) = 0;
 
-  /// Returns whether a registered host has an earlier HostInfo::fleet_version than this release.
-  bool has_previous_release() const {
-    return std::ranges::any_of(get_hosts(),
-                               [](const auto& host) { return host.second.fleet_version < current_fleet_version; });
-  }
+  bool has_previous_release() const { return get_summary().has_previous_release(); }
 
   /// Calls report_failure() unless `error` is the host's own answer.
   void report_call_error(const HostId& host, const Error& error) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <ranges>
-
 #include "cluster/membership.hpp"
 #include "core/hash.hpp"
 
@@ -34,8 +32,7 @@ inline std::optional<HostId> select_site_host(const Membership& membership, std:
 inline std::optional<HostId> select_site_relay(const Membership& membership, std::string_view key,
                                                std::size_t group_size) {
   const HostInfo& local = membership.get_local_host();
-  const std::size_t relay_count =
-      std::ranges::count(std::views::values(membership.get_hosts()), local.site, &HostInfo::site) / group_size;
+  const std::size_t relay_count = membership.get_summary().count_site_hosts(local.site) / group_size;
   return relay_count < 2 ? std::nullopt : select_site_host(membership, make_relay_key(key, local.id, relay_count));
 }
 

@@ -3,6 +3,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "core/erase_unordered.hpp"
 #include "core/exponential_backoff.hpp"
 
 namespace playhead {
@@ -301,14 +302,12 @@ Task<> ReplicatedMap::copy_from_peer(HostId peer, bool offers_copy) {
 }
 
 Task<> ReplicatedMap::copy_from_peers(std::size_t peer_count, bool offers_copy) {
-  std::vector<const HostInfo*> candidates = hosts_.get_hosts_by_checksum();
+  std::vector<HostId> candidates = hosts_.sample_peers(max_gossip_peer_count);
   std::vector<Future<>> copies;
   while (copies.size() < peer_count && !candidates.empty()) {
-    const HostId& peer = std::exchange(candidates[draw_index(loop_, candidates.size())], candidates.back())->id;
-    candidates.pop_back();
-    if (!hosts_.is_local(peer) && !hosts_.is_suspected(peer)) {
-      copies.push_back(start_task(loop_, copy_from_peer(peer, offers_copy)));
-    }
+    const std::size_t index = draw_index(loop_, candidates.size());
+    copies.push_back(start_task(loop_, copy_from_peer(candidates[index], offers_copy)));
+    erase_unordered(candidates, index);
   }
   for (const Future<>& copy : copies) {
     co_await copy.get();

@@ -99,8 +99,8 @@ class ReplicatedMap {
   }
   /// Joins the shards of `peer` whose `digests` differ from this copy's. Throws the Error of a call.
   Task<> copy_shards(HostId peer, ShardedMap::Digests digests, std::stop_token stop = {});
-  /// Joins the copies of `peer_count` random hosts, draining ones included. If `offers_copy`, each whose copy differs
-  /// then joins this one.
+  /// Joins the copies of `peer_count` random hosts of HostDirectory::sample_peers(). If `offers_copy`, each whose copy
+  /// differs then joins this one.
   Task<> copy_from_peers(std::size_t peer_count, bool offers_copy = false);
   /// Exchanges copies with two peers in each Topic::probe_interval while `is_etcd_current` returns false or etcd
   /// refuses a write-back, so a change reaches n hosts in about log3(n) rounds. Otherwise it does that once a minute.

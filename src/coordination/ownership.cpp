@@ -1,7 +1,5 @@
 #include "coordination/ownership.hpp"
 
-#include <ranges>
-
 namespace playhead {
 
 namespace {
@@ -27,15 +25,11 @@ bool is_draining_or_unhealthy(const HostInfo& host) { return host.is_draining ||
 }  // namespace
 
 bool has_profile_host(const Membership& membership, const ProfileId& profile) {
-  return std::ranges::any_of(std::views::values(membership.get_hosts()),
-                             [&](const HostInfo& host) { return host.profile == profile; });
+  return membership.get_summary().get_profile_counts().contains(profile);
 }
 
 std::optional<ProfileId> find_successor_profile(const Membership& membership, const ProfileId& profile) {
-  std::map<ProfileId, std::size_t> host_counts;
-  for (const HostInfo& host : std::views::values(membership.get_hosts())) {
-    ++host_counts[host.profile];
-  }
+  const std::map<ProfileId, std::size_t>& host_counts = membership.get_summary().get_profile_counts();
   const auto& [most_common, count] =
       *std::ranges::max_element(host_counts, {}, [](const auto& entry) { return entry.second; });
   const bool is_superseded =
@@ -45,7 +39,9 @@ std::optional<ProfileId> find_successor_profile(const Membership& membership, co
 
 std::vector<HostId> rank_profile_hosts(const Membership& membership, const ProfileId& profile, std::string_view key,
                                        std::size_t count) {
-  return rank_healthy_hosts(membership, &profile, key, count);
+  // Without an eligible host, a ranking visits every host.
+  return has_profile_host(membership, profile) ? rank_healthy_hosts(membership, &profile, key, count)
+                                               : std::vector<HostId>();
 }
 
 HostId find_film_owner(const Membership& membership, const FilmSummary& film) {

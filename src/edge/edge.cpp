@@ -1,7 +1,5 @@
 #include "edge/edge.hpp"
 
-#include <boost/algorithm/string/case_conv.hpp>
-
 #include "cluster/monitored_rpc.hpp"
 #include "core/exponential_backoff.hpp"
 #include "edge/access/access_api.hpp"
@@ -29,6 +27,7 @@
 #include "edge/viewing/font_api.hpp"
 #include "edge/viewing/media_api.hpp"
 #include "edge/web_pages.hpp"
+#include "net/origin.hpp"
 
 namespace playhead {
 namespace {
@@ -40,22 +39,11 @@ constexpr const char* segment_path = "/v1/viewings/{viewing_id}/{rendition}/{seg
 
 Task<HttpResponse> return_response(HttpResponse response, const ApiRequest& /*request*/) { co_return response; }
 
-/// Returns the origin of `url` as browsers serialize it: in lower case, and without a default port.
-std::string serialize_origin(const std::string& url) {
-  std::string origin = boost::to_lower_copy(url.substr(0, url.find('/', url.find("//") + 2)));
-  if (origin.ends_with(origin.starts_with("https:") ? ":443" : ":80")) {
-    origin.erase(origin.rfind(':'));
-  }
-  return origin;
-}
-
 bool is_allowed_origin(const EdgeOptions& options, const Membership& membership, const std::string& origin) {
   const auto is_configured = [&](const std::string& allowed) {
     return allowed == "*" || serialize_origin(allowed) == origin;
   };
-  const auto is_own = [&](const auto& entry) { return serialize_origin(entry.second.public_url) == origin; };
-  return std::ranges::any_of(options.cors_origins, is_configured) ||
-         std::ranges::any_of(membership.get_hosts(), is_own);
+  return std::ranges::any_of(options.cors_origins, is_configured) || membership.get_summary().has_origin(origin);
 }
 
 }  // namespace

@@ -33,8 +33,9 @@ Task<> FilmScanner::scan_due_films() {
       const auto film = host_.catalogue.find_summary(entry.first);
       return !entry.second.is_moving && (!film || list_scanning_hosts(*film).empty());
     });
-    for (const auto& [id, film] : host_.catalogue.get_films()) {
-      if (!candidates_.contains(id) && !list_scanning_hosts(*film).empty()) {
+    for (const FilmId& id : host_.library.list_whole_films()) {
+      if (const auto film = host_.catalogue.find_summary(id);
+          film && !candidates_.contains(id) && !list_scanning_hosts(*film).empty()) {
         candidates_.emplace(id, Candidate{loop_.now() + delay_, delay_});
       }
     }
@@ -56,8 +57,7 @@ std::vector<HostId> FilmScanner::list_scanning_hosts(const FilmSummary& film) co
   }
   std::vector<HostId> holders = host_.library.list_whole_holders(film.id);
   // A host of an earlier release would ignore the corrections.
-  const auto is_earlier = [](const auto& host) { return host.second.fleet_version < current_fleet_version; };
-  if (holders.empty() || std::ranges::any_of(membership.get_hosts(), is_earlier)) {
+  if (holders.empty() || membership.has_previous_release()) {
     return {};
   }
   std::erase_if(holders, [&](const HostId& host) { return !membership.get_hosts().contains(host); });

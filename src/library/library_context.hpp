@@ -23,6 +23,8 @@ struct LibraryContext {
   bool is_owned(const FilmSummary& film) const {
     return hosts.may_be_owner(film.id) && hosts.is_local(find_film_owner(hosts, film));
   }
+  /// Returns the films of the catalogue that `is_selected`. It yields between pages of a large catalogue.
+  Task<std::vector<FilmId>> select_films(std::function<bool(const FilmSummary&)> is_selected) const;
   /// Returns the pins that a holder of the film's current source must have.
   std::set<PinId> list_required_pins(const FilmId& film) const {
     const std::shared_ptr<const FilmEntry> entry = catalogue.find_entry(film);

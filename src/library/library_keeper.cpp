@@ -8,7 +8,6 @@ namespace {
 constexpr int check_worker_count = 4;
 /// Bounds the rate of checks, and so the cost of a large catalogue on few hosts.
 constexpr Duration delay_per_check = 20ms;
-constexpr std::int64_t films_per_sweep_step = 100;
 
 }  // namespace
 
@@ -294,24 +293,20 @@ Task<> LibraryKeeper::run_requested_checks() {
 }
 
 Task<> LibraryKeeper::sweep_catalogue() {
-  const Catalogue::Films& records = context_.catalogue.get_films();
+  const auto needs_check = [this](const FilmSummary& film) {
+    return films_.contains(film.id) || context_.is_owned(film);
+  };
   while (true) {
     is_sweep_due_ = false;
     // The views of other owners' films that nobody has open, and that no check is about to adopt.
     std::erase_if(films_, [](const auto& entry) {
       return !entry.second->status && !entry.second->is_check_due() && entry.second.use_count() == 1;
     });
-    std::int64_t film_count = 0;
-    for (auto next = records.begin(); next != records.end();) {
-      const FilmId id = next->first;
-      const bool needs_check = films_.contains(id) || context_.is_owned(*next->second);
-      if (needs_check) {
-        co_await check_film(get_film(id));
-      }
-      if (needs_check || ++film_count % films_per_sweep_step == 0) {
+    for (const FilmId& film : co_await context_.select_films(needs_check)) {
+      if (const auto record = context_.catalogue.find_summary(film); record && needs_check(*record)) {
+        co_await check_film(get_film(film));
         co_await loop_.sleep_for(delay_per_check);
       }
-      next = records.upper_bound(id);
     }
     if (!is_sweep_due_) {
       co_await sweep_requested_.wait(loop_.now() + context_.options.check_interval);

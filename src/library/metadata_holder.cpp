@@ -6,7 +6,6 @@ namespace {
 constexpr std::int64_t scrub_bytes_per_second = 2'000'000;
 /// The least time that the scrub spends on a torrent.
 constexpr Duration delay_per_torrent = 10ms;
-constexpr std::int64_t skipped_films_per_step = 100;
 constexpr Duration index_timeout = 10s;
 
 void log_failure(const FilmId& film, const std::exception& exception) {
@@ -77,25 +76,21 @@ Task<> MetadataHolder::store_requested_metadata() {
 }
 
 Task<> MetadataHolder::scrub_torrents() {
-  const Catalogue::Films& records = context_.catalogue.get_films();
+  const auto is_stored = [this](const FilmSummary& film) {
+    return !sources_.get_copies(film.id).empty() || context_.hosts.is_likely_owner(film.id);
+  };
   while (true) {
     co_await context_.loop.sleep_for(context_.options.check_interval / 2);
-    std::int64_t skipped_count = 0;
-    for (auto next = records.begin(); next != records.end();) {
-      const FilmId film = next->first;
-      const bool is_stored = !sources_.get_copies(film).empty() || context_.hosts.is_likely_owner(film);
+    for (const FilmId& film : co_await context_.select_films(is_stored)) {
       double size = 0;
       try {
-        if (is_stored) {
+        if (context_.catalogue.find_summary(film)) {
           size = static_cast<double>(co_await store_torrent(film));
         }
       } catch (const std::runtime_error& error) {
         log_failure(film, error);
       }
-      if (is_stored || ++skipped_count % skipped_films_per_step == 0) {
-        co_await context_.loop.sleep_for(delay_per_torrent + from_seconds(size / scrub_bytes_per_second));
-      }
-      next = records.upper_bound(film);
+      co_await context_.loop.sleep_for(delay_per_torrent + from_seconds(size / scrub_bytes_per_second));
     }
   }
 }

@@ -27,11 +27,8 @@ bool is_expired(const Addition& addition, Duration trash_retention) {
 /// The ranking of a film's hosts omits these, but their trash stays on them.
 std::vector<HostId> list_draining_hosts(const HostDirectory& directory) {
   std::vector<HostId> hosts;
-  for (const auto& [host, info] : directory.get_hosts()) {
-    if (info.is_draining && directory.is_reachable(host)) {
-      hosts.push_back(host);
-    }
-  }
+  std::ranges::copy_if(directory.get_summary().get_draining_hosts(), std::back_inserter(hosts),
+                       std::bind_front(&HostDirectory::is_reachable, &directory));
   return hosts;
 }
 

@@ -135,9 +135,9 @@ Task<Fields> MemberStore::read_fields(FieldQuery query) {
   if (!has_established_copy(replies)) {
     std::vector<HostId> others =
         hosts_.rank_reachable_storage_hosts(get_shard_placement_key(query.shard), searched_host_count);
-    for (const auto& [id, host] : hosts_.get_hosts()) {
-      if (host.is_draining && others.size() < 2 * searched_host_count) {
-        others.push_back(id);
+    for (const HostId& host : hosts_.get_summary().get_draining_hosts()) {
+      if (others.size() < 2 * searched_host_count) {
+        others.push_back(host);
       }
     }
     std::erase_if(others, [&replies](const HostId& host) { return replies.contains(host); });
@@ -189,8 +189,7 @@ Task<MemberStore::ReadReplies> MemberStore::read_from_first_hosts(FieldQuery que
 }
 
 bool MemberStore::may_lack_shards() const {
-  const auto is_reachable = std::bind_front(&HostDirectory::is_reachable, &hosts_);
-  const std::size_t reachable_count = std::ranges::count_if(std::views::keys(hosts_.get_hosts()), is_reachable);
+  const std::size_t reachable_count = hosts_.count_reachable_hosts();
   const bool is_starting = loop_.now() < started_at_ + fleet_start_duration;
   const std::size_t fleet_size = std::max(hosts_.get_fleet_size(), is_starting ? hosts_.get_peak_fleet_size() : 0);
   // A silent site has at most one copy.

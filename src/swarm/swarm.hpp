@@ -143,7 +143,7 @@ class Swarm {
                                                 int file_index) = 0;
   /// Makes the open sources of `torrent` use its trackers, web seeds, peers and piece layers too.
   virtual void update_torrent(const TorrentDescription& torrent) = 0;
-  /// Replaces the "host:port" addresses of etcd and of the fleet's hosts, which no torrent may make this host contact.
+  /// Adds "host:port" addresses of etcd and of the fleet's hosts, which no torrent may make this host contact.
   virtual void set_fleet_addresses(std::vector<std::string> addresses) = 0;
   virtual void set_piece_use_query(const PieceUseQuery& /*query*/) {}
   /// Deletes the film's stored pieces, and makes its open sources fail.

@@ -1,12 +1,9 @@
 #pragma once
 
 #include "cluster/etcd/change_relay.hpp"
-#include "cluster/membership/host_directory.hpp"
+#include "cluster/membership/relay_poller.hpp"
 
 namespace playhead {
-
-/// The number of hosts that watch etcd for the others. In a fleet up to this size, each host is its own relay.
-inline constexpr std::size_t relay_count = 16;
 
 /// Returns the key of a host's registration. The relays are the hosts with the lowest keys.
 std::string get_host_key(const HostId& host);
@@ -14,7 +11,7 @@ std::string get_host_key(const HostId& host);
 /// Returns the time between two batches of changes at one host, which grows with the fleet.
 Duration get_batch_interval(const Membership& membership);
 
-/// Delivers every change of one topic, in batches, by polling a relay. It moves to another relay after a failure.
+/// Delivers every change of one topic, in batches, by polling a relay.
 class ChangeFollower {
  public:
   ChangeFollower(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Topic topic,
@@ -27,17 +24,15 @@ class ChangeFollower {
 
  private:
   Task<> poll_relays();
-  Task<ChangeBatch> poll_relay(HostId relay);
-  HostId select_relay() const;
+  void deliver_batch(const ChangeBatch& batch);
 
   EventLoop& loop_;
-  Rpc& rpc_;
   HostDirectory& hosts_;
   Topic topic_;
+  RelayPoller poller_;
   std::function<void(const ChangeBatch&)> on_batch_;
   ChangeCursor cursor_;
   bool is_restart_due_ = false;
-  std::int64_t failure_count_ = 0;
   Future<> started_;
 };
 

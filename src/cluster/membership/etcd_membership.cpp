@@ -59,6 +59,7 @@ EtcdMembership::EtcdMembership(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirect
     const auto infos = std::views::values(hosts_.get_hosts());
     return std::vector(infos.begin(), infos.end());
   });
+  std::ranges::copy(std::views::keys(hosts.get_hosts()), std::inserter(unsaved_hosts_, unsaved_hosts_.end()));
   if (const auto snapshot = files_.read_json(snapshot_name)) {
     has_snapshot_file_ = true;
     epoch_ = snapshot->at("epoch");
@@ -158,7 +159,7 @@ void EtcdMembership::apply_batch(const ChangeBatch& batch) {
   if (batch.is_reset) {
     const auto known_hosts = std::views::keys(hosts_.get_hosts());
     departed_hosts_.insert(known_hosts.begin(), known_hosts.end());
-    roster_.request_reconciliation();
+    roster_.request_full_reconciliation();
   }
   const auto registrations = read_entries(batch.entries);
   if (departed_hosts_.erase(hosts_.get_local_host().id) > 0) {
@@ -203,9 +204,7 @@ void EtcdMembership::update_directory(const std::vector<HostDirectory::Registrat
   hosts_.update_hosts(registrations, removed_hosts);
   std::erase_if(former_hosts_, [this](const HostId& host) { return hosts_.get_hosts().contains(host); });
   std::ranges::for_each(removed_hosts, std::bind_front(&EtcdMembership::record_former_host, this));
-  if (!removed_hosts.empty()) {
-    roster_.request_reconciliation();
-  }
+  std::ranges::for_each(removed_hosts, std::bind_front(&HostRoster::request_reconciliation, &roster_));
   if (!departed_hosts_.empty()) {
     departure_timer_ = loop_.schedule(loop_.now() + departure_check_interval,
                                       [this] { update_directory({}, registration_.is_stable()); });
@@ -246,29 +245,26 @@ Task<> EtcdMembership::save_snapshot() {
   for (std::int64_t saved_version = 0;
        saved_version != hosts_.get_version() || saved_fleet_size_ != roster_.get_known_fleet_size();) {
     const std::size_t known_size = roster_.get_known_fleet_size();
-    const std::size_t fleet_size = hosts_.get_fleet_size();
     const std::int64_t version = hosts_.get_version();
-    const auto infos = std::views::values(hosts_.get_hosts());
-    Duration delay = save_interval_per_host * std::ssize(infos);
+    Duration delay = save_interval_per_host * std::ssize(hosts_.get_hosts());
     const std::map<std::size_t, Duration> earlier_sizes = hosts_.list_peak_fleet_sizes();
     // Their lifetimes count the host's running time, which no wrong clock shortens.
     if (!earlier_sizes.empty() || !hosts_.get_held_hosts().empty()) {
       peak_save_timer_ = loop_.schedule(loop_.now() + peak_save_interval, [this] { request_save(); });
     }
+    std::map<HostId, std::optional<HostInfo>> changes;
+    for (const HostId& host : std::exchange(unsaved_hosts_, {})) {
+      changes[host] = hosts_.get_hosts().contains(host) ? std::optional(hosts_.get_hosts().at(host)) : std::nullopt;
+    }
+    const Json other_members = {{"epoch", epoch_},
+                                {"local_host", hosts_.get_local_host().id},
+                                {"former_hosts", former_hosts_},
+                                {"held_hosts", encode_held_hosts(hosts_.get_held_hosts(), loop_.now())},
+                                {"peak_fleet_size", hosts_.get_fleet_size()},
+                                {"is_fleet_size_known", known_size > 0},
+                                {"earlier_fleet_sizes", earlier_sizes}};
     try {
-      co_await run_blocking(
-          loop_, [this, epoch = epoch_, id = hosts_.get_local_host().id, former_hosts = former_hosts_, fleet_size,
-                  known_size, earlier_sizes, held_hosts = encode_held_hosts(hosts_.get_held_hosts(), loop_.now()),
-                  hosts = std::vector(infos.begin(), infos.end())] {
-            files_.write_json(snapshot_name, {{"epoch", epoch},
-                                              {"local_host", id},
-                                              {"hosts", hosts},
-                                              {"former_hosts", former_hosts},
-                                              {"held_hosts", held_hosts},
-                                              {"peak_fleet_size", fleet_size},
-                                              {"is_fleet_size_known", known_size > 0},
-                                              {"earlier_fleet_sizes", earlier_sizes}});
-          });
+      co_await run_blocking(loop_, [&] { write_snapshot(changes, other_members); });
       has_snapshot_file_ = true;
       saved_version = version;
       saved_fleet_size_ = known_size;
@@ -279,6 +275,24 @@ Task<> EtcdMembership::save_snapshot() {
     co_await loop_.sleep_for(delay);
   }
   is_saving_ = false;
+}
+
+void EtcdMembership::write_snapshot(const std::map<HostId, std::optional<HostInfo>>& changes,
+                                    const Json& other_members) {
+  for (const auto& [id, host] : changes) {
+    if (host) {
+      encoded_hosts_[id] = dump_json(*host);
+    } else {
+      encoded_hosts_.erase(id);
+    }
+  }
+  std::string text = R"({"hosts":[)";
+  for (const SharedText& host : std::views::values(encoded_hosts_)) {
+    text.append(host.get()).push_back(',');
+  }
+  // The list always has this host.
+  text.back() = ']';
+  files_.write_file(snapshot_name, Bytes(text.append(",").append(dump_json(other_members), 1)));
 }
 
 }  // namespace playhead

@@ -48,6 +48,8 @@ class EtcdMembership {
   void request_save();
   void save_changed_fleet_size();
   Task<> save_snapshot();
+  /// Updates `encoded_hosts_` with `changes`, and writes them with the other members of the file. It blocks.
+  void write_snapshot(const std::map<HostId, std::optional<HostInfo>>& changes, const Json& other_members);
 
   EventLoop& loop_;
   Etcd& etcd_;
@@ -69,6 +71,11 @@ class EtcdMembership {
   bool has_snapshot_file_ = false;
   bool is_saving_ = false;
   std::size_t saved_fleet_size_ = 0;
+  /// The JSON text of each host as of the last save, so that a save encodes only `unsaved_hosts_`.
+  std::map<HostId, SharedText> encoded_hosts_;
+  std::set<HostId> unsaved_hosts_;
+  Subscription change_subscription_ = hosts_.subscribe_hosts(
+      [this](const std::set<HostId>& hosts) { unsaved_hosts_.insert(hosts.begin(), hosts.end()); });
   Subscription hosts_subscription_ = hosts_.subscribe([this] { save_changed_fleet_size(); });
   Subscription loss_subscription_ = hosts_.subscribe_losses([this](const HostId&) { save_changed_fleet_size(); });
 };

@@ -25,6 +25,7 @@ class FailureDetector {
                   std::function<void()> on_change);
 
   bool is_suspected(const HostId& host) const { return suspected_hosts_.contains(host); }
+  const std::set<HostId>& get_suspected_hosts() const { return suspected_hosts_; }
   void set_suspected(const HostId& host, bool is_suspected);
   /// Pings `host` at least once, and then while the result lives or the host is suspected and registered.
   Subscription monitor_host(const HostId& host);

@@ -14,19 +14,24 @@ namespace {
 /// overload its replicas with pings (journal/segment-homes.md).
 Duration get_slow_call_threshold(std::int64_t host_count) { return 1s + host_count * 1ms; }
 
+std::uint64_t compute_id_checksum(const HostInfo* host) { return compute_checksum(host->id.value); }
+
 }  // namespace
 
 HostDirectory::HostDirectory(EventLoop& loop, Rpc& rpc, const HostInfo& local_host, Duration site_repair_delay)
     : loop_(loop),
       rpc_(rpc),
       hosts_{{local_host.id, local_host}},
+      changed_hosts_{local_host.id},
       incarnations_{{local_host.id, 0}},
       outages_(site_repair_delay),
+      hosts_by_checksum_{&local_host_},
       detector_(
           loop, rpc, [this](const HostId& host) { return hosts_.contains(host); },
           [this] { return incarnations_.at(rpc_.get_local_host()) != 0; },
           [this] { return rank_registered_hosts(rpc_.get_local_host().value, FailureDetector::witness_count); },
           [this] { callbacks_.notify(); }) {
+  summary_.add_host(local_host);
   publish_version();
 }
 
@@ -58,6 +63,15 @@ std::vector<HostId> HostDirectory::rank_registered_hosts(std::string_view key, s
   return ranking.empty() ? draining_hosts_.rank_hosts(key, count) : std::move(ranking);
 }
 
+std::vector<HostId> HostDirectory::sample_peers(std::size_t count) const {
+  const auto is_peer = [this](const HostInfo& host) {
+    return !is_local(host.id) && !is_held(host.id) && !is_suspected(host.id);
+  };
+  std::vector<HostId> peers = active_hosts_.rank_hosts(local_host_.id.value, count, is_peer);
+  std::ranges::move(draining_hosts_.rank_hosts(local_host_.id.value, count, is_peer), std::back_inserter(peers));
+  return peers;
+}
+
 std::vector<HostId> HostDirectory::sort_by_proximity(std::vector<HostId> hosts) const {
   std::multimap<std::tuple<bool, bool, bool, bool>, HostId> hosts_by_distance;
   for (HostId& host : hosts) {
@@ -77,7 +91,7 @@ void HostDirectory::update_hosts(const std::vector<Registration>& registrations,
     if (is_local(info.id)) {
       incarnations_[info.id] = incarnation;
     } else {
-      hosts_[info.id] = info;
+      store_host(info);
       record_return(info.id);
       if (std::exchange(incarnations_[info.id], incarnation) != incarnation && is_suspected(info.id)) {
         restarted_hosts.push_back(info.id);
@@ -108,6 +122,29 @@ void HostDirectory::update_hosts(const std::vector<Registration>& registrations,
   }
 }
 
+void HostDirectory::store_host(const HostInfo& host) {
+  const auto [entry, is_new] = hosts_.try_emplace(host.id, host);
+  HostInfo& stored = entry->second;
+  if (is_new) {
+    hosts_by_checksum_.insert(
+        std::ranges::lower_bound(hosts_by_checksum_, compute_id_checksum(&stored), {}, compute_id_checksum), &stored);
+  } else if (stored != host) {
+    summary_.remove_host(std::exchange(stored, host));
+  } else {
+    return;
+  }
+  summary_.add_host(host);
+  changed_hosts_.insert(host.id);
+}
+
+void HostDirectory::erase_host(const HostId& host) {
+  if (const auto entry = hosts_.extract(host)) {
+    std::erase(hosts_by_checksum_, &entry.mapped());
+    summary_.remove_host(entry.mapped());
+    changed_hosts_.insert(host);
+  }
+}
+
 void HostDirectory::remove_host(const HostId& host) {
   if (hosts_.contains(host) && !hosts_.at(host).is_draining) {
     // A host that is known only from the snapshot on disk may have drained while this one was down.
@@ -121,7 +158,7 @@ void HostDirectory::remove_host(const HostId& host) {
     }
   }
   absent_hosts_.insert(host);
-  hosts_.erase(host);
+  erase_host(host);
   incarnations_.erase(host);
 }
 
@@ -144,6 +181,7 @@ void HostDirectory::forget_lost_host(const HostId& host) {
   update_fleet_size(0);
   if (get_held_hosts().contains(host)) {
     outages_.release_host(host);
+    changed_hosts_.insert(host);
     publish_version();
   }
   publish_lost_host_count();
@@ -156,6 +194,7 @@ void HostDirectory::record_lost_host(const HostId& host, std::size_t known_size)
   fleet_size_ = std::max({fleet_size_, known_size, get_peak_fleet_size()});
   update_fleet_size(0);
   publish_lost_host_count();
+  host_callbacks_.notify({host});
   outages_.confirm_loss(host, loop_.now()) ? publish_version() : callbacks_.notify();
 }
 
@@ -202,23 +241,30 @@ std::map<std::size_t, Duration> HostDirectory::list_peak_fleet_sizes() const {
   return lifetimes;
 }
 
-void HostDirectory::mark_draining() {
-  hosts_.at(rpc_.get_local_host()).is_draining = true;
+void HostDirectory::update_local_host(const std::function<void(HostInfo&)>& modify) {
+  HostInfo host = local_host_;
+  modify(host);
+  store_host(host);
   publish_version();
+}
+
+void HostDirectory::mark_draining() {
+  update_local_host([](HostInfo& host) { host.is_draining = true; });
 }
 
 void HostDirectory::set_unhealthy(bool is_unhealthy) {
-  hosts_.at(rpc_.get_local_host()).is_sick = is_unhealthy;
-  publish_version();
+  update_local_host([is_unhealthy](HostInfo& host) { host.is_sick = is_unhealthy; });
 }
 
 void HostDirectory::set_slow_resource(std::string resource) {
-  hosts_.at(rpc_.get_local_host()).slow_resource = std::move(resource);
-  publish_version();
+  update_local_host([&resource](HostInfo& host) { host.slow_resource = std::move(resource); });
 }
 
 void HostDirectory::hold_hosts(const std::vector<SiteOutages::HeldHost>& hosts) {
-  std::ranges::for_each(hosts, std::bind_front(&SiteOutages::hold_host, &outages_));
+  for (const SiteOutages::HeldHost& host : hosts) {
+    outages_.hold_host(host);
+    changed_hosts_.insert(host.info.id);
+  }
   publish_version();
 }
 
@@ -304,30 +350,36 @@ Subscription HostDirectory::monitor_slow_call(const HostId& host, const std::sto
   return Subscription([monitoring, timer] {});
 }
 
+void HostDirectory::update_placements(const std::set<HostId>& changed_hosts) {
+  HostPlacement::Changes active_changes;
+  HostPlacement::Changes draining_changes;
+  for (const HostId& id : changed_hosts) {
+    const HostInfo* const held = is_held(id) ? &get_held_hosts().at(id).info : nullptr;
+    const HostInfo* const host = hosts_.contains(id) ? &hosts_.at(id) : held;
+    const bool is_draining = host != nullptr && host->is_draining;
+    active_changes[id] = is_draining ? nullptr : host;
+    draining_changes[id] = is_draining ? host : nullptr;
+  }
+  active_hosts_.update_hosts(active_changes);
+  draining_hosts_.update_hosts(draining_changes);
+}
+
 void HostDirectory::publish_version() {
-  outages_.update_sites(hosts_, loop_.now());
+  std::set<HostId> changed_hosts = std::exchange(changed_hosts_, {});
+  for (const HostId& host : changed_hosts) {
+    if (hosts_.contains(host)) {
+      outages_.release_host(host);
+    }
+  }
+  std::ranges::move(outages_.update_sites(summary_, loop_.now()), std::inserter(changed_hosts, changed_hosts.end()));
   release_timer_ = get_held_hosts().empty()
                        ? Subscription()
                        : loop_.schedule(outages_.get_next_release_time(), [this] { publish_version(); });
-  std::vector<HostInfo> active_hosts;
-  std::vector<HostInfo> draining_hosts;
-  std::vector<std::pair<std::uint64_t, const HostInfo*>> checksums;
-  active_hosts.reserve(hosts_.size() + get_held_hosts().size());
-  for (const auto& [id, info] : hosts_) {
-    (info.is_draining ? draining_hosts : active_hosts).push_back(info);
-    checksums.emplace_back(compute_checksum(id.value), &info);
-  }
-  std::ranges::sort(checksums);
-  hosts_by_checksum_.clear();
-  std::ranges::copy(std::views::values(checksums), std::back_inserter(hosts_by_checksum_));
-  for (const auto& [id, host] : get_held_hosts()) {
-    active_hosts.push_back(host.info);
-  }
-  active_hosts_ = HostPlacement(std::move(active_hosts));
-  draining_hosts_ = HostPlacement(std::move(draining_hosts));
+  update_placements(changed_hosts);
   ++version_;
   get_gauge("playhead_cluster_hosts", "Registered hosts in this host's view.").Set(static_cast<double>(hosts_.size()));
   publish_lost_host_count();
+  host_callbacks_.notify(changed_hosts);
   callbacks_.notify();
 }
 

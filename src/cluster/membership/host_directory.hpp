@@ -25,6 +25,7 @@ class HostDirectory : public Membership {
   HostDirectory(EventLoop& loop, Rpc& rpc, const HostInfo& local_host, Duration site_repair_delay = {});
 
   const std::map<HostId, HostInfo>& get_hosts() const override { return hosts_; }
+  const HostSummary& get_summary() const override { return summary_; }
   std::vector<HostId> rank_hosts(std::string_view key, std::size_t count) const override;
   std::vector<HostId> rank_eligible_hosts(std::string_view key, std::size_t count,
                                           const HostPredicate& is_eligible) const override;
@@ -50,16 +51,20 @@ class HostDirectory : public Membership {
   void update_hosts(const std::vector<Registration>& registrations, const std::set<HostId>& removed_hosts);
   void mark_draining();
   /// Sets HostInfo::is_new. Call it before the host registers.
-  void mark_new() { hosts_.at(rpc_.get_local_host()).is_new = true; }
+  void mark_new() { local_host_.is_new = true; }
   void set_unhealthy(bool is_unhealthy);
   void set_slow_resource(std::string resource);
   /// Restores the hosts that an earlier process was holding.
   void hold_hosts(const std::vector<SiteOutages::HeldHost>& hosts);
   const std::map<HostId, SiteOutages::HeldHost>& get_held_hosts() const { return outages_.get_held_hosts(); }
 
-  const HostInfo& get_local_host() const override { return hosts_.at(rpc_.get_local_host()); }
-  bool is_local(const HostId& host) const { return host == rpc_.get_local_host(); }
+  const HostInfo& get_local_host() const override { return local_host_; }
+  bool is_local(const HostId& host) const { return host == local_host_.id; }
   bool is_suspected(const HostId& host) const { return detector_.is_suspected(host); }
+  std::size_t count_reachable_hosts() const {
+    return hosts_.size() - std::ranges::count_if(detector_.get_suspected_hosts(),
+                                                 [this](const HostId& host) { return hosts_.contains(host); });
+  }
   std::int64_t get_incarnation(const HostId& host) const { return incarnations_.at(host); }
   /// Adds a host that has left without draining while this one was not watching. `known_size` is get_fleet_size() of
   /// other hosts, which tells whether it has been replaced.
@@ -70,6 +75,10 @@ class HostDirectory : public Membership {
   /// Calls `on_change` after a host has been seen to be lost, or has been forgotten.
   Subscription subscribe_losses(std::function<void(const HostId&)> on_change) {
     return loss_callbacks_.subscribe(std::move(on_change));
+  }
+  /// Calls `on_change` with the hosts that have joined, changed, left, or been recorded as lost.
+  Subscription subscribe_hosts(std::function<void(const std::set<HostId>&)> on_change) {
+    return host_callbacks_.subscribe(std::move(on_change));
   }
   /// Returns get_hosts() in the order of the checksums of their ids. The result is valid until the next version.
   const std::vector<const HostInfo*>& get_hosts_by_checksum() const { return hosts_by_checksum_; }
@@ -92,6 +101,9 @@ class HostDirectory : public Membership {
   /// Returns the remaining lifetime of each recorded size that exceeds get_fleet_size().
   std::map<std::size_t, Duration> list_peak_fleet_sizes() const;
 
+  /// Returns up to `count` other hosts that are not suspected, and as many draining ones. The choice is random but
+  /// stable, so calling these hosts opens a bounded number of connections.
+  std::vector<HostId> sample_peers(std::size_t count) const;
   /// Returns the first `count` registered hosts in the storage order of `key`, which HostPlacement spreads over the
   /// failure domains. It includes unreachable hosts: stored data does not move for a suspicion.
   std::vector<HostId> rank_storage_hosts(std::string_view key, std::size_t count) const;
@@ -148,17 +160,27 @@ class HostDirectory : public Membership {
   std::vector<HostId> rank_registered_hosts(std::string_view key, std::size_t count) const;
   bool is_held(const HostId& host) const { return get_held_hosts().contains(host); }
   bool is_usable(const HostInfo& host) const;
+  /// These two keep what derives from `hosts_` current, except for the placements.
+  void store_host(const HostInfo& host);
+  void erase_host(const HostId& host);
+  void update_local_host(const std::function<void(HostInfo&)>& modify);
   void remove_host(const HostId& host);
   void record_return(const HostId& host);
   /// If the result outlives the slow-call threshold, monitors `host` and requests `stop` when it is suspected.
   Subscription monitor_slow_call(const HostId& host, const std::stop_source& stop);
   void update_fleet_size(std::size_t drained_count);
+  void update_placements(const std::set<HostId>& changed_hosts);
   void publish_version();
   void publish_lost_host_count() const;
 
   EventLoop& loop_;
   Rpc& rpc_;
   std::map<HostId, HostInfo> hosts_;
+  HostInfo& local_host_ = hosts_.begin()->second;
+  HostSummary summary_;
+  /// The hosts whose registration or hold has changed since the last version.
+  std::set<HostId> changed_hosts_;
+  CallbackList<const std::set<HostId>&> host_callbacks_;
   std::map<HostId, std::int64_t> incarnations_;
   std::set<HostId> lost_hosts_;
   CallbackList<const HostId&> loss_callbacks_;

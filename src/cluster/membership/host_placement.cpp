@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cmath>
 #include <optional>
+#include <ranges>
 
+#include "core/erase_unordered.hpp"
 #include "core/error.hpp"
 #include "core/hash.hpp"
 
@@ -19,17 +21,6 @@ double to_unit_interval(std::uint64_t score) { return (static_cast<double>(score
 
 /// The least cost wins with a probability proportional to `weight`. Equal weights give the order of the scores.
 double compute_cost(std::uint64_t score, double weight) { return -std::log(to_unit_interval(score)) / weight; }
-
-std::int64_t find_median_quota(const std::vector<HostInfo>& hosts) {
-  std::vector<std::int64_t> quotas;
-  for (const HostInfo& host : hosts) {
-    if (host.quota_bytes > 0) {
-      quotas.push_back(host.quota_bytes);
-    }
-  }
-  std::ranges::sort(quotas);
-  return quotas.empty() ? 1 : quotas[quotas.size() / 2];
-}
 
 }  // namespace
 
@@ -75,44 +66,96 @@ class HostPlacement::DomainCounter {
   std::vector<std::size_t> counts_;
 };
 
-HostPlacement::HostPlacement(std::vector<HostInfo> hosts) : hosts_(std::move(hosts)) {
-  std::vector<HostId> ids;
-  std::ranges::transform(hosts_, std::back_inserter(ids), &HostInfo::id);
-  rendezvous_ = RendezvousHash(std::move(ids));
-  const auto labelled_count = static_cast<std::size_t>(std::ranges::count_if(hosts_, &HostInfo::is_labelled));
-  if (labelled_count > 0 &&
-      hosts_.size() - labelled_count <= std::max(hosts_.size() / hosts_per_unlabelled_host, 1UL)) {
-    build_groups();
+HostPlacement::HostPlacement(const std::vector<HostInfo>& hosts) {
+  std::ranges::for_each(hosts, std::bind_front(&HostPlacement::add_host, this));
+  build_domains();
+}
+
+void HostPlacement::update_hosts(const Changes& changes) {
+  for (const auto& [id, host] : changes) {
+    remove_host(id);
+    if (host != nullptr) {
+      add_host(*host);
+    }
+  }
+  build_domains();
+}
+
+void HostPlacement::add_host(const HostInfo& host) {
+  Group& group = groups_[get_group_key(host)];
+  group.host_indexes.push_back(hosts_.size());
+  group.host_hashes.push_back(compute_checksum(host.id.value));
+  host_indexes_[host.id] = hosts_.size();
+  hosts_.push_back(host);
+  rendezvous_.add_host(host.id);
+}
+
+void HostPlacement::remove_host(const HostId& host) {
+  if (!host_indexes_.contains(host)) {
+    return;
+  }
+  const std::size_t index = host_indexes_.at(host);
+  const auto group = groups_.find(get_group_key(hosts_[index]));
+  std::vector<std::size_t>& group_indexes = group->second.host_indexes;
+  const std::size_t position = std::ranges::find(group_indexes, index) - group_indexes.begin();
+  // The last host takes over `index`.
+  *std::ranges::find(groups_.at(get_group_key(hosts_.back())).host_indexes, hosts_.size() - 1) = index;
+  host_indexes_[hosts_.back().id] = index;
+  host_indexes_.erase(host);
+  erase_unordered(group_indexes, position);
+  erase_unordered(group->second.host_hashes, position);
+  erase_unordered(hosts_, index);
+  rendezvous_.remove_host(index);
+  if (group_indexes.empty()) {
+    groups_.erase(group);
   }
 }
 
-void HostPlacement::build_groups() {
+std::int64_t HostPlacement::find_median_quota() const {
+  std::map<std::int64_t, std::size_t> host_counts;
+  std::size_t total_count = 0;
+  for (const auto& [key, group] : groups_) {
+    if (const std::int64_t quota = std::get<std::int64_t>(key); quota > 0) {
+      host_counts[quota] += group.host_indexes.size();
+      total_count += group.host_indexes.size();
+    }
+  }
+  for (std::size_t cumulative_count = 0; const auto& [quota, host_count] : host_counts) {
+    cumulative_count += host_count;
+    if (cumulative_count > total_count / 2) {
+      return quota;
+    }
+  }
+  return 1;
+}
+
+void HostPlacement::build_domains() {
+  domains_.clear();
+  std::size_t unlabelled_count = 0;
+  for (const Group& group : std::views::values(groups_)) {
+    unlabelled_count += hosts_[group.host_indexes.front()].is_labelled() ? 0 : group.host_indexes.size();
+  }
+  if (unlabelled_count == hosts_.size() ||
+      unlabelled_count > std::max(hosts_.size() / hosts_per_unlabelled_host, 1UL)) {
+    return;
+  }
   // The key of a domain is the index of its parent, which a site lacks, and its label.
   std::map<std::pair<std::optional<std::size_t>, std::string_view>, std::size_t> domain_indexes;
-  const auto add_to_domain = [&](std::optional<std::size_t> parent, std::string_view label) {
+  const auto add_to_domain = [&](std::optional<std::size_t> parent, std::string_view label, const Group& group) {
     const auto [entry, is_new] = domain_indexes.try_emplace({parent, label}, domains_.size());
     if (is_new) {
       domains_.push_back({.hash = compute_checksum(label, parent ? domains_[*parent].hash : 0)});
     }
-    ++domains_[entry->second].host_count;
+    domains_[entry->second].host_count += group.host_indexes.size();
     return entry->second;
   };
-  const std::int64_t median_quota = find_median_quota(hosts_);
-  std::map<std::pair<std::size_t, std::int64_t>, std::size_t> groups_by_rack_and_quota;
-  for (std::size_t index = 0; index < hosts_.size(); ++index) {
-    const HostInfo& host = hosts_[index];
-    const std::size_t site = add_to_domain(std::nullopt, host.site);
-    const std::size_t rack = add_to_domain(site, host.rack);
-    const std::int64_t quota = host.quota_bytes > 0 ? host.quota_bytes : median_quota;
-    const auto [entry, is_new] = groups_by_rack_and_quota.try_emplace({rack, quota}, groups_.size());
-    if (is_new) {
-      groups_.push_back({site, rack, static_cast<double>(quota)});
-    }
-    groups_[entry->second].host_indexes.push_back(index);
-    groups_[entry->second].host_hashes.push_back(compute_checksum(host.id.value));
-    group_indexes_.emplace_back(groups_[entry->second].host_hashes.back(), entry->second);
+  const std::int64_t median_quota = find_median_quota();
+  for (auto& [key, group] : groups_) {
+    const auto& [site, rack, quota] = key;
+    group.site = add_to_domain(std::nullopt, site, group);
+    group.rack = add_to_domain(group.site, rack, group);
+    group.weight = static_cast<double>(quota > 0 ? quota : median_quota);
   }
-  std::ranges::sort(group_indexes_);
 
   std::map<std::optional<std::size_t>, std::size_t> largest_children;
   for (const auto& [name, index] : domain_indexes) {
@@ -131,9 +174,8 @@ void HostPlacement::build_groups() {
 }
 
 const HostPlacement::Group& HostPlacement::find_group(const HostId& host) const {
-  const std::uint64_t hash = compute_checksum(host.value);
-  const auto found = std::ranges::lower_bound(group_indexes_, std::pair(hash, 0UL));
-  return groups_[found == group_indexes_.end() || found->first != hash ? 0 : found->second];
+  const auto index = host_indexes_.find(host);
+  return index == host_indexes_.end() ? groups_.begin()->second : groups_.at(get_group_key(hosts_[index->second]));
 }
 
 std::vector<HostId> HostPlacement::rank_hosts(std::string_view key, std::size_t count,
@@ -171,7 +213,7 @@ std::vector<HostId> HostPlacement::rank_storage_hosts(std::string_view key, std:
   };
   std::vector<Candidate> candidates;
   candidates.reserve(groups_.size());
-  for (const Group& group : groups_) {
+  for (const Group& group : std::views::values(groups_)) {
     candidates.push_back(find_next({&group}));
   }
 
@@ -185,7 +227,9 @@ std::vector<HostId> HostPlacement::rank_storage_hosts(std::string_view key, std:
     }
     ranking.push_back(best.host->id);
     counter.add_host(*best.group);
-    best = find_next(best);
+    if (ranking.size() < count) {
+      best = find_next(best);
+    }
   }
   return ranking;
 }

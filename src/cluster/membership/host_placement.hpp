@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <unordered_map>
 
 #include "cluster/host_info.hpp"
 #include "cluster/membership/rendezvous.hpp"
@@ -10,7 +11,7 @@ namespace playhead {
 /// Throws ErrorCode::bad_request unless `label` is a valid name of a site or a rack, or empty.
 void check_domain_label(const std::string& label);
 
-/// Orders a fixed set of hosts for each key, in time linear in their number (journal/failure-domains.md).
+/// Orders a set of hosts for each key, in time linear in their number (journal/failure-domains.md).
 ///
 /// The storage order takes the next host from the site that has the fewest so far, there from the rack that has the
 /// fewest, and there by a rendezvous hash that is weighted by the hosts' quotas. So a longer ranking extends a shorter
@@ -21,7 +22,14 @@ void check_domain_label(const std::string& label);
 /// for a proportional share of the keys, and part of that sibling for the others, which bounds its hosts' load.
 class HostPlacement {
  public:
-  explicit HostPlacement(std::vector<HostInfo> hosts = {});
+  /// Each host with its new state, or with null if it is not in the set.
+  using Changes = std::map<HostId, const HostInfo*>;
+
+  explicit HostPlacement(const std::vector<HostInfo>& hosts = {});
+
+  /// Takes time proportional to the number of `changes` and of racks, not of hosts. The orders do not depend on the
+  /// sequence of changes that has led to the set.
+  void update_hosts(const Changes& changes);
 
   /// Returns the first `count` eligible hosts in the plain rendezvous order of `key`.
   std::vector<HostId> rank_hosts(std::string_view key, std::size_t count, const HostPredicate& is_eligible = {}) const;
@@ -40,7 +48,7 @@ class HostPlacement {
     return rendezvous_.is_outranked(key, host, count, [&](std::size_t index) { return is_eligible(hosts_[index]); });
   }
 
-  bool are_labels_applied() const { return !groups_.empty(); }
+  bool are_labels_applied() const { return !domains_.empty(); }
 
  private:
   /// A site or a rack.
@@ -53,26 +61,36 @@ class HostPlacement {
     /// The share of the keys for which it is distinct from `largest_sibling`.
     double distinct_share = 1;
   };
-  /// The hosts of one rack that have the same weight.
+  /// The hosts of one rack that have the same quota.
   struct Group {
+    /// Indexes of `domains_`.
     std::size_t site = 0;
     std::size_t rack = 0;
     double weight = 1;
     std::vector<std::size_t> host_indexes;
     std::vector<std::uint64_t> host_hashes;
   };
+  /// The site, the rack and the quota.
+  using GroupKey = std::tuple<std::string, std::string, std::int64_t>;
   class DomainCounter;
 
-  void build_groups();
+  static GroupKey get_group_key(const HostInfo& host) { return {host.site, host.rack, host.quota_bytes}; }
+  void add_host(const HostInfo& host);
+  void remove_host(const HostId& host);
+  std::int64_t find_median_quota() const;
+  /// Derives `domains_`, and the domains and the weight of each group, from the groups' sizes.
+  void build_domains();
   /// Returns the group of `host`. One that is not in the set counts as a member of the first group.
   const Group& find_group(const HostId& host) const;
 
+  /// It has the indexes of `rendezvous_`.
   std::vector<HostInfo> hosts_;
+  std::unordered_map<HostId, std::size_t> host_indexes_;
   RendezvousHash rendezvous_;
+  /// None is empty.
+  std::map<GroupKey, Group> groups_;
+  /// Empty while labels do not apply.
   std::vector<Domain> domains_;
-  std::vector<Group> groups_;
-  /// By the checksum of the host's id, sorted.
-  std::vector<std::pair<std::uint64_t, std::size_t>> group_indexes_;
 };
 
 }  // namespace playhead

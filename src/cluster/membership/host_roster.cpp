@@ -51,6 +51,7 @@ void HostRoster::replace_host(HostId previous_host, Duration timeout) {
 
 void HostRoster::start() {
   start_time_ = loop_.now();
+  request_full_reconciliation();
   loop_.supervise("cluster.reconcile_lost_hosts", [this] { return reconcile_on_demand(); });
 }
 
@@ -70,7 +71,7 @@ void HostRoster::handle_change(const std::string& key) {
     map_.get_copy().save_item_soon(key);
   }
   if (state != HostState::member || !hosts_.get_hosts().contains(host)) {
-    request_reconciliation();
+    request_reconciliation(host);
   }
 }
 
@@ -90,7 +91,7 @@ void HostRoster::handle_loss(const HostId& host) {
   } else if (find_state(host) != HostState::retired) {
     record_state(host, HostState::lost);
   }
-  request_reconciliation();
+  request_reconciliation(host);
 }
 
 void HostRoster::record_state(const HostId& host, HostState state) {
@@ -117,9 +118,14 @@ Task<> HostRoster::write_local_state() {
   co_await map_.modify_value(hosts_.get_local_host().id.value, std::bind_front(&HostRoster::plan_local_state, this));
 }
 
-void HostRoster::request_reconciliation() {
+void HostRoster::request_reconciliation(const HostId& host) {
+  unchecked_hosts_.insert(host);
   is_due_ = true;
   requested_.notify_all();
+}
+
+void HostRoster::request_full_reconciliation() {
+  std::ranges::for_each(std::views::keys(entries_), std::bind_front(&HostRoster::request_reconciliation, this));
 }
 
 Task<> HostRoster::copy_fleet_size() {
@@ -144,10 +150,12 @@ Task<> HostRoster::reconcile_on_demand() {
     while (!std::exchange(is_due_, false)) {
       co_await requested_.wait();
     }
-    // The registrations and the roster come through different relays, and this lets the slower one catch up.
+    // The registrations and the roster come through different relays, and this lets the slower one catch up. Hosts
+    // that change meanwhile wait for the next round, or each of them would cost etcd a read from every host.
+    const std::set<HostId> hosts = unchecked_hosts_;
     co_await loop_.sleep_for(2 * get_batch_interval(hosts_));
     try {
-      co_await reconcile_lost_hosts();
+      co_await reconcile_lost_hosts(hosts);
       backoff.reset();
       continue;
     } catch (const Error& error) {
@@ -158,29 +166,36 @@ Task<> HostRoster::reconcile_on_demand() {
   }
 }
 
-Task<> HostRoster::reconcile_lost_hosts() {
+bool HostRoster::is_absent(const HostId& host) const {
+  return find_state(host).value_or(HostState::retired) != HostState::retired && !hosts_.get_hosts().contains(host) &&
+         !hosts_.get_lost_hosts().contains(host);
+}
+
+Task<> HostRoster::reconcile_lost_hosts(std::set<HostId> hosts) {
   if (previous_host_ && !hosts_.get_hosts().contains(*previous_host_)) {
     const HostId previous_host = *std::exchange(previous_host_, std::nullopt);
     if (!hosts_.get_lost_hosts().contains(previous_host) || loop_.now() < start_time_ + replacement_timeout_) {
       hosts_.forget_lost_host(previous_host);
     }
   }
-  std::vector<HostId> absent_hosts;
-  for (const auto& [host, entry] : entries_) {
-    const bool is_lost = hosts_.get_lost_hosts().contains(host);
+  for (const HostId& host : hosts) {
+    const std::optional<HostState> state = find_state(host);
     // After the first reconciliation, a member that the directory has never had is new, and may replace a lost host.
-    if (entry.value == HostState::retired || !has_reconciled_) {
+    if (state == HostState::retired || (state && !has_reconciled_)) {
       hosts_.record_absent_host(host);
     }
-    if (entry.value == HostState::retired && is_lost) {
+    if (state == HostState::retired && hosts_.get_lost_hosts().contains(host)) {
       hosts_.forget_lost_host(host);
-    } else if (entry.value != HostState::retired && !is_lost && !hosts_.get_hosts().contains(host)) {
-      absent_hosts.push_back(host);
+    }
+    if (!is_absent(host)) {
+      unchecked_hosts_.erase(host);
     }
   }
   std::optional<std::size_t> fleet_size;
-  for (const HostId& host : absent_hosts) {
-    co_await check_absent_host(host, fleet_size);
+  for (const HostId& host : hosts) {
+    if (is_absent(host)) {
+      co_await check_absent_host(host, fleet_size);
+    }
   }
   has_reconciled_ = true;
   hosts_.set_assumed_fleet_size(0);
@@ -199,13 +214,14 @@ Task<> HostRoster::check_absent_host(HostId host, std::optional<std::size_t>& fl
   if (!fleet_size) {
     fleet_size = co_await fetch_fleet_size();
   }
-  if (find_state(host) != HostState::retired && !hosts_.get_hosts().contains(host) &&
-      !hosts_.get_lost_hosts().contains(host)) {
+  if (is_absent(host)) {
     record_state(host, HostState::lost);
     // If no host knows the size, only the new hosts count as replacements.
-    const auto old_host_count =
-        static_cast<std::size_t>(std::ranges::count(std::views::values(hosts_.get_hosts()), false, &HostInfo::is_new));
-    hosts_.record_lost_host(host, *fleet_size > 0 ? *fleet_size : old_host_count + hosts_.get_lost_hosts().size() + 1);
+    const auto count_old_hosts = [this] {
+      return std::ranges::count(std::views::values(hosts_.get_hosts()), false, &HostInfo::is_new);
+    };
+    hosts_.record_lost_host(host,
+                            *fleet_size > 0 ? *fleet_size : count_old_hosts() + hosts_.get_lost_hosts().size() + 1);
   }
 }
 

@@ -43,8 +43,9 @@ class HostRoster : private ReplicatedMap::Mediator {
   Task<> write_local_state();
   /// Call it once the directory and the map are current.
   void start();
-  /// Call it after a host has left.
-  void request_reconciliation();
+  /// Call it after `host` has left.
+  void request_reconciliation(const HostId& host);
+  void request_full_reconciliation();
   /// Call it before the directory gets the registration of `host`.
   void handle_registration(const HostInfo& host);
   /// Returns 0 unless HostDirectory::is_fleet_size_known().
@@ -65,7 +66,10 @@ class HostRoster : private ReplicatedMap::Mediator {
   /// Returns the largest size of the fleet that a few other hosts know, or 0.
   Task<std::size_t> fetch_fleet_size();
   Task<> reconcile_on_demand();
-  Task<> reconcile_lost_hosts();
+  /// Compares the entries of `hosts` with the directory.
+  Task<> reconcile_lost_hosts(std::set<HostId> hosts);
+  /// Returns whether `host` has not retired, and the directory has it neither as registered nor as lost.
+  bool is_absent(const HostId& host) const;
   /// Records `host` as lost, unless etcd shows that it has only just registered or retired.
   Task<> check_absent_host(HostId host, std::optional<std::size_t>& fleet_size);
 
@@ -78,6 +82,8 @@ class HostRoster : private ReplicatedMap::Mediator {
   Duration replacement_timeout_{};
   TimePoint start_time_;
   bool is_due_ = true;
+  /// The hosts that the next reconciliation checks.
+  std::set<HostId> unchecked_hosts_;
   bool has_reconciled_ = false;
   Condition requested_{loop_};
   Subscription loss_subscription_ = hosts_.subscribe_losses(std::bind_front(&HostRoster::handle_loss, this));

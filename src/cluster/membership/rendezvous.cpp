@@ -1,36 +1,57 @@
 #include "cluster/membership/rendezvous.hpp"
 
+#include <algorithm>
+#include <span>
+
+#include "core/erase_unordered.hpp"
 #include "core/hash.hpp"
 
 namespace playhead {
 
 std::uint64_t hash_rendezvous_key(std::string_view key) { return compute_checksum(key, 1); }
 
-RendezvousHash::RendezvousHash(std::vector<HostId> hosts) : hosts_(std::move(hosts)) {
-  for (const HostId& host : hosts_) {
-    host_hashes_.push_back(compute_checksum(host.value));
+RendezvousHash::RendezvousHash(std::vector<HostId> hosts) {
+  for (HostId& host : hosts) {
+    add_host(std::move(host));
   }
+}
+
+void RendezvousHash::add_host(HostId host) {
+  host_hashes_.push_back(compute_checksum(host.value));
+  hosts_.push_back(std::move(host));
+}
+
+void RendezvousHash::remove_host(std::size_t index) {
+  erase_unordered(hosts_, index);
+  erase_unordered(host_hashes_, index);
 }
 
 std::vector<HostId> RendezvousHash::rank_hosts(std::string_view key, std::size_t count,
                                                const std::function<bool(std::size_t)>& is_eligible) const {
   const std::uint64_t key_hash = hash_rendezvous_key(key);
-  std::multimap<std::uint64_t, const HostId*, std::greater<>> best;
+  // A min-heap of the best scores, each with its host's index.
+  std::vector<std::pair<std::uint64_t, std::size_t>> best;
+  best.reserve(std::min(count, hosts_.size()) + 1);
+  const std::span<const std::uint64_t> hashes = count == 0 ? std::span<const std::uint64_t>() : host_hashes_;
   std::uint64_t threshold = 0;
-  for (std::size_t index = 0; index < host_hashes_.size(); ++index) {
-    const std::uint64_t score = compute_rendezvous_score(key_hash, host_hashes_[index]);
-    if (score < threshold || (is_eligible && !is_eligible(index))) {
+  for (std::size_t index = 0; index < hashes.size(); ++index) {
+    const std::uint64_t score = compute_rendezvous_score(key_hash, hashes[index]);
+    if (score < threshold || (is_eligible && !is_eligible(index))) [[likely]] {
       continue;
     }
-    best.emplace(score, &hosts_[index]);
+    best.emplace_back(score, index);
+    std::ranges::push_heap(best, std::greater());
     if (best.size() > count) {
-      threshold = best.extract(std::prev(best.end())).key();
+      std::ranges::pop_heap(best, std::greater());
+      best.pop_back();
     }
+    threshold = best.size() == count ? best.front().first : 0;
   }
+  std::ranges::sort_heap(best, std::greater());
   std::vector<HostId> ranking;
   ranking.reserve(best.size());
-  for (const auto& [score, host] : best) {
-    ranking.push_back(*host);
+  for (const auto& [score, index] : best) {
+    ranking.push_back(hosts_[index]);
   }
   return ranking;
 }

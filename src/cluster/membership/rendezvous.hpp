@@ -21,6 +21,11 @@ class RendezvousHash {
  public:
   explicit RendezvousHash(std::vector<HostId> hosts = {});
 
+  /// Gives `host` the next index.
+  void add_host(HostId host);
+  /// The last host takes over `index`.
+  void remove_host(std::size_t index);
+
   /// Returns the first `count` hosts for `key` whose index `is_eligible`, if given, accepts. A host that ranks too low
   /// costs two multiplications and no call of `is_eligible`.
   std::vector<HostId> rank_hosts(std::string_view key, std::size_t count,

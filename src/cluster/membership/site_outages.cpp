@@ -23,17 +23,20 @@ bool SiteOutages::confirm_loss(const HostId& host, TimePoint now) {
   return true;
 }
 
-void SiteOutages::update_sites(const std::map<HostId, HostInfo>& registered_hosts, TimePoint now) {
-  std::erase_if(held_hosts_, [&](const auto& entry) {
-    return registered_hosts.contains(entry.first) || entry.second.release_time <= now;
-  });
-  std::map<std::string, std::int64_t> held_counts;
-  for (const HeldHost& host : std::views::values(held_hosts_)) {
-    held_counts[host.info.site] += host.is_lost ? 1 : 0;
+std::vector<HostId> SiteOutages::update_sites(const HostSummary& registered_hosts, TimePoint now) {
+  std::vector<HostId> released_hosts;
+  std::map<std::string, std::size_t> held_counts;
+  for (const auto& [id, host] : held_hosts_) {
+    if (host.release_time <= now) {
+      released_hosts.push_back(id);
+    } else if (host.is_lost) {
+      ++held_counts[host.info.site];
+    }
   }
+  std::ranges::for_each(released_hosts, std::bind_front(&SiteOutages::release_host, this));
   std::set<std::string> silent_sites;
   for (const auto& [site, held_count] : held_counts) {
-    if (held_count >= std::max(std::ranges::count(std::views::values(registered_hosts), site, &HostInfo::site), 2L)) {
+    if (held_count >= std::max(registered_hosts.count_site_hosts(site), 2UL)) {
       silent_sites.insert(site);
     }
   }
@@ -47,6 +50,7 @@ void SiteOutages::update_sites(const std::map<HostId, HostInfo>& registered_host
   if (std::exchange(silent_sites_, silent_sites) != silent_sites) {
     log_warning("silent_sites_changed", {{"sites", silent_sites}});
   }
+  return released_hosts;
 }
 
 TimePoint SiteOutages::get_next_release_time() const {

@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "cluster/host_info.hpp"
+#include "cluster/host_summary.hpp"
 #include "core/time.hpp"
 
 namespace playhead {
@@ -35,8 +35,8 @@ class SiteOutages {
   /// for at least `return_timeout`. Returns false if that changes nothing.
   bool confirm_loss(const HostId& host, TimePoint now);
   void release_host(const HostId& host) { held_hosts_.erase(host); }
-  /// Classifies the sites, and releases the hosts that have registered or are due.
-  void update_sites(const std::map<HostId, HostInfo>& registered_hosts, TimePoint now);
+  /// Classifies the sites. Releases the hosts that are due, and returns them.
+  std::vector<HostId> update_sites(const HostSummary& registered_hosts, TimePoint now);
 
   const std::map<HostId, HeldHost>& get_held_hosts() const { return held_hosts_; }
   /// The sites of which at least two hosts, and at least half, are held.

@@ -158,7 +158,7 @@ Task<HttpResponse> set_film_profile(FilmApiContext& context, const ApiRequest& r
   const RequestBody body(request.http.body);
   const auto film = co_await fetch_requested_film(context, request);
   const ProfileId profile = body.contains("profile") ? ProfileId(body.get_string("profile")) : context.local_profile;
-  if (std::ranges::count(context.membership.get_hosts() | std::views::values, profile, &HostInfo::profile) == 0) {
+  if (!context.membership.get_summary().get_profile_counts().contains(profile)) {
     throw Error(ErrorCode::profile_mismatch, fmt::format("no host has the profile '{:.100}'", profile));
   }
   SavedRenditions saved;

@@ -25,6 +25,13 @@ struct TwoHosts final : Membership {
   }
 
   const std::map<HostId, HostInfo>& get_hosts() const override { return hosts; }
+  const HostSummary& get_summary() const override {
+    summary = {};
+    for (const auto& [id, host] : hosts) {
+      summary.add_host(host);
+    }
+    return summary;
+  }
   std::vector<HostId> rank_hosts(std::string_view /*key*/, std::size_t /*count*/) const override { return {owner}; }
   std::vector<HostId> rank_eligible_hosts(std::string_view /*key*/, std::size_t /*count*/,
                                           const HostPredicate& is_eligible) const override {
@@ -43,6 +50,7 @@ struct TwoHosts final : Membership {
   Subscription subscribe(std::function<void()> callback) override { return on_change.subscribe(std::move(callback)); }
 
   std::map<HostId, HostInfo> hosts;
+  mutable HostSummary summary;
   HostId owner = local_host;
   CallbackList<> on_change;
 };

@@ -1,5 +1,6 @@
 #include "cluster/membership/host_placement.hpp"
 
+#include <random>
 #include <set>
 
 #include <gmock/gmock.h>
@@ -51,6 +52,41 @@ std::map<HostId, int> count_copies(const HostPlacement& placement, std::size_t c
     }
   }
   return counts;
+}
+
+TEST(HostPlacementTest, IncrementalUpdatesGiveTheOrdersOfANewPlacement) {
+  std::mt19937_64 random(7);  // NOLINT(bugprone-random-generator-seed)
+  const std::vector<HostInfo> pool = make_hosts({24, 12, 2}, 3);
+  std::map<HostId, HostInfo> current;
+  HostPlacement placement;
+  std::set<bool> label_states;
+  for (int step = 0; step < 400; ++step) {
+    HostPlacement::Changes changes;
+    for (std::size_t count = 1 + random() % 4; count > 0; --count) {
+      HostInfo host = pool[random() % pool.size()];
+      host.quota_bytes = static_cast<std::int64_t>(random() % 3) * 1000;
+      if (random() % 16 == 0) {
+        host.site = host.rack = "";
+      }
+      changes[host.id] = random() % 3 == 0 ? (current.erase(host.id), nullptr) : &(current[host.id] = host);
+    }
+    placement.update_hosts(changes);
+
+    std::vector<HostInfo> hosts;
+    std::vector<HostId> ids;
+    for (const auto& [id, host] : current) {
+      hosts.push_back(host);
+      ids.push_back(id);
+    }
+    const HostPlacement expected(hosts);
+    const std::string key = std::to_string(step);
+    label_states.insert(placement.are_labels_applied());
+    ASSERT_EQ(placement.rank_hosts(key, pool.size()), expected.rank_hosts(key, pool.size()));
+    ASSERT_EQ(placement.rank_storage_hosts(key, pool.size()), expected.rank_storage_hosts(key, pool.size()));
+    ASSERT_EQ(placement.spread_hosts(key, placement.sort_hosts(key, ids)),
+              expected.rank_storage_hosts(key, ids.size()));
+  }
+  EXPECT_EQ(label_states.size(), 2);
 }
 
 TEST(HostPlacementTest, AFleetWithoutEnoughLabelsIgnoresLabelsAndQuotas) {
