@@ -13,8 +13,9 @@ class FrameTransport {
 
   virtual ~FrameTransport() = default;
 
-  /// Returns once the kernel has taken the frame that consists of `header` and `payload`.
-  virtual Task<> send_frame(std::string_view header, std::string_view payload) = 0;
+  /// Returns once the kernel has taken the frame that consists of `header` and `payload`. With `has_successor`,
+  /// the caller sends another frame at once, and the end of this one may wait for that.
+  virtual Task<> send_frame(std::string_view header, std::string_view payload, bool has_successor) = 0;
   virtual Task<Bytes> receive_frame() = 0;
 };
 

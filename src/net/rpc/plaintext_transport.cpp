@@ -19,7 +19,7 @@ struct WebSocketTransport final : FrameTransport {
     stream.secure_prng(false);
   }
 
-  Task<> send_frame(std::string_view header, std::string_view payload) override {
+  Task<> send_frame(std::string_view header, std::string_view payload, bool /*has_successor*/) override {
     co_await stream.async_write(std::array{asio::buffer(header), asio::buffer(payload)}, asio::use_awaitable);
   }
 

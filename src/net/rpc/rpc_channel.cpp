@@ -188,7 +188,8 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
   Task<> send_queued_frames() {
     for (; !queue_.empty(); queue_.pop_front()) {
       const QueuedFrame& frame = queue_.front();
-      co_await transport_->send_frame(frame.header, frame.payload.view());
+      // Each write ends behind all other work of the loop, so a busy host would fall behind with one for each frame.
+      co_await transport_->send_frame(frame.header, frame.payload.view(), queue_.size() > 1);
       queued_size_ -= frame.get_size();
     }
     is_stalled_ = false;

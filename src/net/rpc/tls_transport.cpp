@@ -53,7 +53,7 @@ class TlsTransport final : public FrameTransport {
     }
   }
 
-  Task<> send_frame(std::string_view header, std::string_view payload) override {
+  Task<> send_frame(std::string_view header, std::string_view payload, bool has_successor) override {
     const std::size_t size = header.size() + payload.size();
     size_under_key_ += size;
     if (size_under_key_ > bytes_per_traffic_key) {
@@ -61,13 +61,16 @@ class TlsTransport final : public FrameTransport {
       SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
     }
     // Each record of 16 KiB grows by 22 bytes.
-    output_.reserve(std::min(size, transfer_size) + 1024);
+    output_.reserve(output_.size() + std::min(size, transfer_size) + 1024);
     const SizePrefix prefix(size);
     encrypt(std::string(reinterpret_cast<const char*>(prefix.data()), sizeof prefix).append(header));
     do {
       const std::string_view part = payload.substr(0, transfer_size);
       payload.remove_prefix(part.size());
       encrypt(part);
+      if (has_successor && payload.empty() && output_.size() < transfer_size) {
+        co_return;
+      }
       co_await flush_output();
     } while (!payload.empty());
     std::string().swap(output_);

@@ -1,5 +1,7 @@
 #include "net/rpc/socket_rpc.hpp"
 
+#include <thread>
+
 #include <linux/filter.h>
 #include <sys/socket.h>
 
@@ -99,6 +101,24 @@ TEST_F(SocketRpcTest, ReplyOvertakesTheRepliesToEarlierBackgroundCalls) {
   for (const Future<RpcMessage>& reply : background) {
     EXPECT_TRUE(run_until_complete(loop, reply.get()).payload == payload);
   }
+}
+
+TEST_F(SocketRpcTest, QueuedCallsDoNotEachWaitForTheOtherWorkOfABusyLoop) {
+  call("test.echo");
+  std::vector<Future<RpcMessage>> replies;
+  std::generate_n(std::back_inserter(replies), 300, [&] {
+    return start_task(loop, caller.call_untyped(callee.get_local_host(), "test.echo", {}, {.timeout = 1min}));
+  });
+  const auto count_yields = [](EventLoop& busy_loop, Future<RpcMessage> reply) -> Task<int> {
+    int count = 0;
+    for (; !reply.is_ready(); ++count) {
+      co_await busy_loop.sleep_for({});
+      // Otherwise the count would depend on how soon the kernel delivers the bytes.
+      std::this_thread::sleep_for(2ms);
+    }
+    co_return count;
+  };
+  EXPECT_LT(run_until_complete(loop, count_yields(loop, replies.back())), 200);
 }
 
 TEST_F(SocketRpcTest, RethrowsTheRemoteError) {
