@@ -1,6 +1,5 @@
 #include "cluster/membership/slow_host_detector.hpp"
 
-#include <numeric>
 #include <ranges>
 
 #include <fcntl.h>
@@ -27,7 +26,10 @@ constexpr auto resources = std::to_array<Resource>({{"cpu", "it waits for a CPU 
                                                     {"network", "a call to another host takes", 0.02}});
 constexpr double outlier_ratio = 5;
 constexpr Duration comparison_interval = 1s;
-constexpr Duration comparison_timeout = 3s;
+/// A host that lacks CPU time for its work gets to a reply only after seconds.
+constexpr Duration comparison_timeout = 30s;
+/// A later reply says nothing about the network, which may have been partitioned.
+constexpr Duration max_network_latency = 3s;
 constexpr std::size_t peer_count = 8;
 /// With fewer peers in its own site, a host compares itself with those of any site.
 constexpr std::size_t min_site_peer_count = 3;
@@ -97,7 +99,11 @@ Task<> SlowHostDetector::measure_scheduling_delay() {
     co_await loop_.sleep_for(interval);
     // A loop that is late because it has been computing has a busy host, not a slow one.
     const Duration cpu_time = get_cpu_time(CLOCK_THREAD_CPUTIME_ID) - previous_cpu_time;
-    scheduling_delays_.push_back(std::max(loop_.now() - due_time - cpu_time, Duration()));
+    const TimePoint now = loop_.now();
+    timer_delays_.push_front({now, now - due_time, std::max(now - due_time - cpu_time, Duration())});
+    while (timer_delays_.back().time + comparison_interval + comparison_timeout < now) {
+      timer_delays_.pop_back();
+    }
   }
 }
 
@@ -128,23 +134,36 @@ std::vector<HostId> SlowHostDetector::list_peers() const {
 
 Task<> SlowHostDetector::compare_periodically() {
   for (std::size_t round = 0;; ++round) {
-    const TimePoint next_time = loop_.now() + comparison_interval;
     if (const std::vector<HostId> peers = list_peers(); !peers.empty()) {
       if (!disk_probe_start_time_ && loop_.now() >= next_disk_probe_time_) {
         loop_.spawn(measure_disk());
       }
-      co_await compare_with_peer(peers[round % peers.size()]);
+      loop_.spawn(compare_with_peer(peers[round % peers.size()]));
     } else {
       comparisons_.clear();
     }
-    scheduling_delays_.clear();
     update_verdict();
-    co_await loop_.sleep_for(std::max<Duration>(next_time - loop_.now(), comparison_interval / 2));
+    co_await loop_.sleep_for(comparison_interval);
   }
+}
+
+SlowHostDetector::DelaySummary SlowHostDetector::summarize_delays(TimePoint since) const {
+  DelaySummary summary;
+  double count = 0;
+  for (auto delay = timer_delays_.begin(); delay != timer_delays_.end() && (count == 0 || delay->time >= since);
+       ++delay) {
+    ++count;
+    summary.mean_s += (to_seconds(delay->total) - summary.mean_s) / count;
+    summary.mean_off_cpu_s += (to_seconds(delay->off_cpu) - summary.mean_off_cpu_s) / count;
+    summary.max = std::max(summary.max, delay->total);
+  }
+  return summary;
 }
 
 Task<> SlowHostDetector::compare_with_peer(HostId peer) {
   const TimePoint start_time = loop_.now();
+  const double cpu_latency_s = summarize_delays(start_time - comparison_interval).mean_off_cpu_s;
+  const Duration disk_latency = std::max(disk_latency_, start_time - disk_probe_start_time_.value_or(start_time));
   Latencies peer_s{};
   try {
     peer_s = (co_await rpc_.call(peer, compare_method, {}, {comparison_timeout})).body;
@@ -153,22 +172,21 @@ Task<> SlowHostDetector::compare_with_peer(HostId peer) {
     hosts_.report_call_error(peer, error);
     co_return;
   }
-  const TimePoint now = loop_.now();
-  const std::vector<Duration>& delays = scheduling_delays_;
-  const Duration mean_delay =
-      std::accumulate(delays.begin(), delays.end(), Duration()) / std::max(std::ssize(delays), 1L);
-  // A host that lacks CPU time also notices late that the disk or a peer has answered.
-  const auto discount = [max_delay = delays.empty() ? Duration() : std::ranges::max(delays)](Duration latency) {
-    return to_seconds(std::max(latency - 2 * max_delay, Duration()));
-  };
-  const Duration disk_latency = std::max(disk_latency_, now - disk_probe_start_time_.value_or(now));
-  comparisons_.push_front(
-      {std::move(peer), {to_seconds(mean_delay), discount(disk_latency), discount(now - start_time)}, peer_s});
+  const Duration call_latency = loop_.now() - start_time;
+  // A loop that is late, for whatever reason, also notices late that the disk or a peer has answered.
+  const DelaySummary delays = summarize_delays(start_time - comparison_interval);
+  const auto discount = [&](Duration latency) { return to_seconds(std::max(latency - 2 * delays.max, Duration())); };
+  const bool measures_network = call_latency <= max_network_latency && delays.mean_s <= resources[cpu].min_latency_s;
+  comparisons_.push_front({std::move(peer),
+                           {cpu_latency_s, discount(disk_latency), measures_network ? discount(call_latency) : -1},
+                           peer_s});
   comparisons_.resize(std::min(comparisons_.size(), window_size));
+  update_verdict();
 }
 
 SlowHostDetector::Latencies SlowHostDetector::get_recent_latencies(const HostId& caller) const {
-  Latencies latencies_s{-1, -1, -1};
+  // In a general overload, this host's comparisons are as late as the caller's.
+  Latencies latencies_s{summarize_delays(loop_.now() - comparison_interval).mean_off_cpu_s, -1, -1};
   for (const Comparison& comparison : comparisons_ | std::views::take(reported_comparison_count)) {
     for (const std::size_t resource : {cpu, disk, network}) {
       if (resource != network || comparison.peer != caller) {

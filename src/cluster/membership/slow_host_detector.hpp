@@ -41,7 +41,21 @@ class SlowHostDetector {
     bool is_outlier(std::size_t resource) const;
   };
 
+  struct TimerDelay {
+    TimePoint time;
+    Duration total{};
+    /// The part of `total` in which the loop's thread was not computing.
+    Duration off_cpu{};
+  };
+  struct DelaySummary {
+    double mean_s = 0;
+    double mean_off_cpu_s = 0;
+    Duration max{};
+  };
+
   Task<> measure_scheduling_delay();
+  /// Includes the latest delay even if it precedes `since`.
+  DelaySummary summarize_delays(TimePoint since) const;
   Task<> compare_periodically();
   Task<> compare_with_peer(HostId peer);
   Task<> measure_disk();
@@ -57,8 +71,8 @@ class SlowHostDetector {
   HostDirectory& hosts_;
   DiskProbe probe_disk_;
   Announcer announce_;
-  /// Since the last comparison.
-  std::vector<Duration> scheduling_delays_;
+  /// The latest first.
+  std::deque<TimerDelay> timer_delays_;
   std::optional<TimePoint> disk_probe_start_time_;
   TimePoint next_disk_probe_time_;
   Duration disk_latency_{};

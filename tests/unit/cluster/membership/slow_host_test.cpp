@@ -96,6 +96,21 @@ TEST_F(SlowHostTest, AnOverloadOfAllHostsEjectsNone) {
   EXPECT_EQ(announcement_count, 0);
 }
 
+TEST_F(SlowHostTest, AStarvedHostWhoseCallsTakeSecondsNamesItsCpu) {
+  start_detectors(8);
+  network.set_added_delay(
+      [this](const HostId& /*sender*/, const HostId& receiver) { return receiver == get_host_id(7) ? 5s : 0s; });
+  throttle_hosts({7}, 25s);
+  EXPECT_THAT(detectors.at(7).describe_slowness(), testing::StartsWith("cpu"));
+}
+
+TEST_F(SlowHostTest, AnOverloadInWhichAllCallsTakeSecondsEjectsNone) {
+  start_detectors(8);
+  network.set_added_delay([](const HostId& /*sender*/, const HostId& /*receiver*/) { return 2500ms; });
+  throttle_hosts({0, 1, 2, 3, 4, 5, 6, 7}, 1min);
+  EXPECT_EQ(announcement_count, 0);
+}
+
 TEST_F(SlowHostTest, AtMostAFifthOfTheFleetStepsAside) {
   start_detectors(15);
   for (const int number : {1, 2, 3, 4}) {
