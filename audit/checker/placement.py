@@ -6,6 +6,7 @@ from collections.abc import Iterator
 
 from audit.checker.causes import FAULT_EFFECT_S, STATEMENT_EFFECT_S, Causes
 from audit.checker.fault_scope import touches_any_host
+from audit.checker.hedging import list_hedges
 from audit.checker.history import CLOCK_TOLERANCE_S, History, Violation
 from audit.checker.idle import check_idle_runs, is_idle_job_ended, list_idle_runs
 from audit.checker.throttling import THROTTLING_REPORT_DELAY_S, list_moves_for_waits
@@ -27,7 +28,8 @@ def check_placement(history: History, causes: Causes) -> Iterator[Violation]:
 
 
 def check_logged_changes(history: History, causes: Causes) -> Iterator[Violation]:
-    idle_runs, wait_move_ids = list_idle_runs(history), set(map(id, list_moves_for_waits(history)))
+    idle_runs = list_idle_runs(history)
+    wait_move_ids = set(map(id, [*list_moves_for_waits(history), *list_hedges(history)]))
     for change, has_fault in list_changes_with_faults(history, causes):
         if history.is_earlier_release(change["host"], change["time"]):
             continue

@@ -104,6 +104,15 @@ bool CauseTracker::has_waiting_viewer(const TrackKey& track) const {
          });
 }
 
+bool CauseTracker::may_have_inferred_wait(const TrackKey& track, double time) const {
+  return films_.contains(track.film) &&
+         std::ranges::any_of(films_.at(track.film).viewings | std::views::values, [&](const Viewing& viewing) {
+           return viewing.changed_statement.contains("is_inferred") &&
+                  viewing.changed_statement.at("rendition") == track.rendition.value &&
+                  time - viewing.last_statement_time <= inferred_stop_age_s.end;
+         });
+}
+
 bool CauseTracker::has_transcode_viewer(const FilmId& film, double time, const FaultTracker& faults) const {
   return films_.contains(film) && std::ranges::any_of(films_.at(film).viewings, [&](const auto& entry) {
            const auto& [key, viewing] = entry;

@@ -26,6 +26,8 @@ class CauseTracker {
   bool has_expiry(const FilmId& film, double time) const;
   /// Returns whether a viewer of `track` has stated that it waits or switches.
   bool has_waiting_viewer(const TrackKey& track) const;
+  /// Returns whether a stock player of `track` has made a request recently enough for a host to infer that it waits.
+  bool may_have_inferred_wait(const TrackKey& track, double time) const;
   /// Returns whether the film's owner must know of a viewer of a transcode, whose statements no fault touches.
   bool has_transcode_viewer(const FilmId& film, double time, const FaultTracker& faults) const;
   /// A host that a lost close has not reached learns of it when the viewing expires.

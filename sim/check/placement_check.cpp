@@ -90,11 +90,10 @@ class PlacementCheck : public Observer {
 
   void finish(CheckContext& context, Json& summary) override {
     judge_events_before(context.run.duration_s, context);
-    summary["placement_check"] = {{"change_count", change_count_},
-                                  {"fault_excused_change_count", fault_excused_change_count_},
-                                  {"begun_count", begun_count_},
-                                  {"run_checked_count", run_checked_count_},
-                                  {"slot_checked_count", slot_checked_count_}};
+    summary["placement_check"] = {
+        {"change_count", change_count_},           {"fault_excused_change_count", fault_excused_change_count_},
+        {"hedge_count", hedges_.size()},           {"begun_count", begun_count_},
+        {"run_checked_count", run_checked_count_}, {"slot_checked_count", slot_checked_count_}};
   }
 
  private:
@@ -224,7 +223,7 @@ class PlacementCheck : public Observer {
     }
     const bool has_viewer_cause =
         throttlings_.attribute_change(event, causes_.has_waiting_viewer(event.get_track()), plan_delay_s) ||
-        has_logged_viewer_cause(event) || is_part_of_dispatch(event) ||
+        attribute_hedge(event) || has_logged_viewer_cause(event) || is_part_of_dispatch(event) ||
         (event.get("cause") == "statement" && causes_.attribute_to_silence(event, plan_delay_s));
     if (!has_viewer_cause && has_fault_cause(event, context)) {
       ++fault_excused_change_count_;
@@ -233,6 +232,18 @@ class PlacementCheck : public Observer {
       context.report_violation("placement_changed", "the logged cause did not occur", event.fields);
     }
     assigned_hosts_[event.get("run_id")] = context.faults.find_host_index(event.fields.value("host", ""));
+  }
+
+  /// Returns whether `change` is the first move of its run for a segment that a viewer waits for.
+  bool attribute_hedge(const Event& change) {
+    if (!change.fields.contains("late_index") || change.get("action") != "moved" ||
+        !hedges_.emplace(change.get("run_id"), change.get<SegmentIndex>("late_index")).second) {
+      return false;
+    }
+    // The former host may discard its job.
+    fault_change_times_[change.get_track()] = change.time;
+    return causes_.has_waiting_viewer(change.get_track()) ||
+           causes_.may_have_inferred_wait(change.get_track(), change.time);
   }
 
   /// A run that becomes due gets all of its hosts, and keeps the cause of its creation.
@@ -333,8 +344,10 @@ class PlacementCheck : public Observer {
   std::map<FilmId, double> corruption_times_;
   /// When a change first named each segment as lost, since it was last saved.
   std::map<SegmentKey, double> loss_discovery_times_;
-  /// The time of each rendition's latest change for a fault.
+  /// The time of each rendition's latest change for a fault or a hedge.
   std::map<TrackKey, double> fault_change_times_;
+  /// The run id and the segment of each hedge.
+  std::set<std::pair<std::string, SegmentIndex>> hedges_;
   /// By run id.
   std::map<std::string, std::optional<int>> assigned_hosts_;
   std::map<std::string, double> dispatch_times_;

@@ -24,6 +24,13 @@ void RunTracker::record_change(const Event& change) {
     runs_[change.get("part_of")].parts.push_back(change.get("run_id"));
   }
   run.was_moved = run.was_moved || action == "moved";
+  if (change.fields.contains("late_index")) {
+    run.hedged_index = change.get<SegmentIndex>("late_index");
+    run.hedging_hosts.clear();
+    if (run.host && run.last_index >= *run.hedged_index) {
+      run.hedging_hosts.insert(*run.host);
+    }
+  }
   if (!run.ranges.empty()) {
     run.was_resized = run.was_resized || range.begin < run.ranges.back().first.begin;
     run.ranges.back().second = change.time;
@@ -34,6 +41,9 @@ void RunTracker::record_change(const Event& change) {
 void RunTracker::record_begin(const Event& begin) {
   const SegmentKey key = begin.get_segment();
   Run& run = runs_[begin.get("run_id")];
+  if (is_hedged_copy(run, begin)) {
+    run.hedging_hosts.insert(begin.get_host());
+  }
   run.was_moved = run.was_moved && run.host == begin.get_host();
   run.was_resized = run.was_resized && key.index > run.last_index;
   if (run.host != begin.get_host()) {
@@ -82,9 +92,14 @@ std::string_view RunTracker::judge_begin(const Event& begin) const {
   if (run.track != key.track || !latest_begin || !is_assigned(run, key.index, begin.time, true)) {
     return "an encoder began a segment outside every logged run";
   }
+  if (is_hedged_copy(run, begin)) {
+    return "";
+  }
   const bool was_dispatched =
       run.idle_dispatch_time && run.last_begin_time < *run.idle_dispatch_time + assignment_delay_s;
-  if (run.host && run.host != begin.get_host() && !run.was_moved && !was_dispatched) {
+  // The host of the later copy need not be the one that keeps the run.
+  const bool follows_copy = run.hedged_index == run.last_index && run.hedging_hosts.contains(begin.get_host());
+  if (run.host && run.host != begin.get_host() && !run.was_moved && !was_dispatched && !follows_copy) {
     return "a run moved to another host without a cause";
   }
   if (run.host && key.index <= run.last_index && !run.was_resized && !repeatable_segments_.contains(key) &&
@@ -115,6 +130,11 @@ bool RunTracker::is_assigned(const Run& run, SegmentIndex index, double time, bo
     return part.stripes->contains(index) && begin_time <= time &&
            time < end_time + (is_optional ? 0 : assignment_delay_s);
   });
+}
+
+bool RunTracker::is_hedged_copy(const Run& run, const Event& begin) {
+  return run.hedged_index == begin.get_segment().index && run.hedging_hosts.size() < 2 &&
+         !run.hedging_hosts.contains(begin.get_host());
 }
 
 bool RunTracker::was_returned(const Run& run, SegmentIndex index) const {

@@ -79,7 +79,8 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
        [this] { return download_.is_source_uncertain(); },
        [this] { return download_.get_swarm_status().is_unavailable; },
        [this](std::vector<SwarmLoad> loads) { readers_.set_yielding_loads(std::move(loads)); },
-       [this](SegmentIndex index) { return download_.lacks_supplier(index); }}};
+       [this](SegmentIndex index) { return download_.lacks_supplier(index); },
+       [this](SegmentIndex index) { return download_.is_fetched(index); }}};
   FilmDownload download_{film_};
   FileReaders readers_{film_, demand_.get_playheads(), download_.get_source_map()};
   ReaderAdmission reader_admission_;

@@ -12,6 +12,8 @@ constexpr std::size_t hosts_per_scope = 6;
 constexpr std::size_t maximum_queued_run_count = 16;
 /// A host that takes longer to state its load is no good choice.
 constexpr Duration load_reply_timeout = 100ms;
+/// If other work leaves a host less of its cores, a job is late there too.
+constexpr double min_spare_host_core_fraction = 0.75;
 
 }  // namespace
 
@@ -54,6 +56,16 @@ std::optional<HostChoice> HostSelector::select_trial_host(const RunLoad& run, co
     }
   }
   return choice;
+}
+
+std::optional<HostChoice> HostSelector::select_spare_host(const RunLoad& run, std::set<HostId> excluded) const {
+  for (const auto& [host, load] : loads_) {
+    if (!load.has_spare_cores(run) || !load.queue.empty() ||
+        load.get_available_core_count() < min_spare_host_core_fraction * load.core_count) {
+      excluded.insert(host);
+    }
+  }
+  return select_trial_host(run, excluded);
 }
 
 bool HostSelector::can_admit(const RunLoad& run) const {

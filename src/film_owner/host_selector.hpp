@@ -21,6 +21,8 @@ class HostSelector {
                                               std::int64_t split_count = 1);
   /// Returns the least loaded host that has stated its load and is not `excluded`, whether or not it admits `run`.
   std::optional<HostChoice> select_trial_host(const RunLoad& run, const std::set<HostId>& excluded) const;
+  /// Returns the least loaded such host on which `run` would start as fast as on an idle one.
+  std::optional<HostChoice> select_spare_host(const RunLoad& run, std::set<HostId> excluded) const;
   /// Asks every host that select_host() might ask.
   Task<> load_pool();
   /// Returns whether one of the hosts that have been asked admits `run`, if it arrives now.

@@ -18,6 +18,11 @@ void log_change(Json fields, const std::string& action, const HostId& host, cons
   if (cause.lost_index) {
     fields["lost_index"] = *cause.lost_index;
   }
+  if (cause.late_index) {
+    fields["late_index"] = *cause.late_index;
+    get_counter("playhead_hedged_segments_total", "Awaited segments that were late, and began on a second host.")
+        .Increment();
+  }
   if (cause.lost_run) {
     fields["lost_run_id"] = *cause.lost_run;
   }

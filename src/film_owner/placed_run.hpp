@@ -15,6 +15,8 @@ struct PlacementCause {
   std::optional<SegmentIndex> lost_index;
   /// For a fault of one host of a split run, the run or the part that was on it.
   std::optional<RunId> lost_run;
+  /// For a hedge, the segment that a viewer has waited too long for.
+  std::optional<SegmentIndex> late_index;
 };
 
 /// A statement causes a change of a throttled run only for this long.
@@ -47,6 +49,8 @@ struct PlacedRun {
   std::optional<std::pair<PlacementCause, TimePoint>> failure_cause;
   /// A segment that keeps crashing encoders, and the only host that has tried it. Another must try it, room or not.
   std::optional<std::pair<SegmentIndex, HostId>> trial;
+  /// The last segment for which RunHedger has moved the run.
+  std::optional<SegmentIndex> hedged_index;
   /// No assignments before this revision have given the run to its present host. Unset until they are sent.
   std::optional<std::int64_t> first_revision;
   /// Whether that host has accepted the run.

@@ -23,6 +23,8 @@ struct SourceQueries {
   std::function<void(std::vector<SwarmLoad>)> set_yielding_readers;
   /// Returns whether a segment needs bytes that no uploading peer has.
   std::function<bool(SegmentIndex)> lacks_supplier;
+  /// Returns whether the source of a segment is known to be complete.
+  std::function<bool(SegmentIndex)> is_fetched;
 };
 
 /// Returns whether a host of a split run makes a segment.
@@ -55,6 +57,7 @@ class RunAdmission {
   std::optional<double> get_throughput_ratio() const { return source_.get_throughput_ratio(); }
   std::vector<SwarmLoad> list_reader_loads() const { return source_.list_reader_loads(); }
   void set_yielding_readers(std::vector<SwarmLoad> loads) const { source_.set_yielding_readers(std::move(loads)); }
+  bool has_source(SegmentIndex index) const { return source_.is_fetched(index); }
   bool lacks_supplier(SegmentIndex index) const { return source_.lacks_supplier(index); }
   /// Returns whether the source of segment `index` is incomplete, and no peer supplies bytes.
   bool is_source_unavailable(SegmentIndex index) const {

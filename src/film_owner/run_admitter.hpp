@@ -16,6 +16,8 @@ class RunAdmitter {
   void admit_due_runs();
   /// If `finished` has made its last segment, gives its host to the run that its viewers play into.
   void admit_next_run(const PlacedRun& finished);
+  /// Gives `placed` to the host of `choice`. Without a `choice`, the run needs no encoder.
+  void admit(PlacedRun& placed, std::optional<HostChoice> choice) const;
   /// Sets PlacedRun::yields_swarm, at most once a second.
   void share_swarm();
   /// A run that begins at one of `locations` within seconds continues on the same encoder.
@@ -37,7 +39,6 @@ class RunAdmitter {
   Task<std::optional<HostChoice>> select_host(HostSelector& selector, PlacedRun placed) const;
   std::optional<PlacementCause> find_move_cause(const PlacedRun& placed) const;
   std::optional<HostId> find_adjacent_host(const PlacedRun& placed) const;
-  void admit(PlacedRun& placed, std::optional<HostChoice> choice) const;
   /// `selector` is null if the swarm is what lacks the capacity.
   void refuse(PlacedRun& placed, const HostSelector* selector);
   std::vector<RenditionId> list_available_renditions(const PlacedRun& placed, const HostSelector* selector) const;

@@ -9,6 +9,7 @@ RunPlacement::RunPlacement(FilmContext& film, const SavedSegments& saved, Source
       admission_(film, saved, std::move(source)),
       admitter_(film, saved, table_, admission_),
       splitter_(film, table_, admission_),
+      hedger_(film, table_, admission_, admitter_),
       links_(film, std::bind_front(&RunPlacement::handle_reply, this)) {}
 
 void RunPlacement::replan_rendition(const RenditionId& rendition, std::span<const SegmentDemand> demands,
@@ -23,6 +24,7 @@ void RunPlacement::dispatch_runs(const std::vector<RenditionId>& prepared) {
   replace_throttled_runs();
   admitter_.admit_due_runs();
   splitter_.update_parts();
+  hedger_.hedge_late_runs();
   admitter_.share_swarm();
   table_.check_invariants();
   send_assignments(prepared);

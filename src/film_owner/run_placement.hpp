@@ -1,7 +1,7 @@
 #pragma once
 
 #include "film_owner/encoder_links.hpp"
-#include "film_owner/run_admitter.hpp"
+#include "film_owner/run_hedger.hpp"
 #include "film_owner/run_splitter.hpp"
 
 namespace playhead {
@@ -11,8 +11,8 @@ enum class RetryHost { any, same, other };
 
 /// Keeps one film's runs on their encoder hosts, and applies what those hosts report to the runs' states.
 ///
-/// Only the failure or draining of its host moves a run that has capacity. A throttled run is replaced when a viewer
-/// begins to wait for it, so that it is admitted like a new one. Each such change is logged with its cause.
+/// Only the failure, draining or lateness of its host moves a run that has capacity. A throttled run is replaced when a
+/// viewer begins to wait for it, so that it is admitted like a new one. Each such change is logged with its cause.
 class RunPlacement {
  public:
   RunPlacement(FilmContext& film, const SavedSegments& saved, SourceQueries source);
@@ -57,6 +57,7 @@ class RunPlacement {
   RunAdmission admission_;
   RunAdmitter admitter_;
   RunSplitter splitter_;
+  RunHedger hedger_;
   EncoderLinks links_;
 };
 

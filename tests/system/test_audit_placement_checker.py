@@ -35,8 +35,8 @@ def make_throttling(*records, run_id="part"):
     return [make_record("run_throttled", 90, run_id=run_id), wait, *records]
 
 
-def make_moves(*times, cause="statement"):
-    return [make_change(time, action="moved", cause=cause) for time in times]
+def make_moves(*times, cause="statement", **fields):
+    return [make_change(time, action="moved", cause=cause, **fields) for time in times]
 
 
 @pytest.mark.parametrize(
@@ -59,6 +59,8 @@ def make_moves(*times, cause="statement"):
         ),
         ("change_without_cause", make_throttling(*make_moves(103, cause="fault"), run_id="run-1")),
         ("change_without_cause", make_throttling(*make_moves(103, 105), run_id="run-1")),
+        ("change_without_cause", make_moves(103, late_index=5)),
+        ("change_without_cause", make_throttling(*make_moves(103, 105, late_index=5))),
     ],
 )
 def test_planted_violation_is_found(check, planted_records):
@@ -76,6 +78,7 @@ def test_planted_violation_is_found(check, planted_records):
         ),
         make_throttling(make_part_change(103), make_part_change(104, "next", "created")),
         make_throttling(*make_moves(103, 105), make_record("run_throttled", 104, run_id="run-1"), run_id="run-1"),
+        make_throttling(*make_moves(103, late_index=5), *make_moves(105, late_index=6)),
     ],
 )
 def test_permitted_behaviour_is_no_violation(planted_records):

@@ -115,7 +115,7 @@ Task<> ModelWorker::compute_segment(const WorkerJob& job, std::stop_token stop) 
 double ModelWorker::spend_cpu(double core_count, Duration duration) {
   const double offered_s = std::min(core_count, is_encoder_ ? maximum_cores_per_job : 1) * to_seconds(duration);
   const double used_s = std::min(offered_s, (1 - progress_) * cpu_s_);
-  progress_ += offered_s / cpu_s_;
+  progress_ += host_.world.speed_factors.try_emplace(host_.id, 1).first->second * offered_s / cpu_s_;
   if (progress_ >= 0.5 && report_fragment_) {
     std::exchange(report_fragment_, nullptr)();
   }

@@ -29,6 +29,8 @@ struct EncoderWorld {
   std::size_t slot_count = 3;
   /// The cores that other processes leave of each host's four.
   double available_core_count = 4;
+  /// The jobs of these hosts run at this fraction of their speed, and nothing else shows it.
+  std::map<HostId, double> speed_factors;
   /// The start of an encoder, and the decoding from the preceding keyframe.
   double reposition_cpu_s = 0.1;
   /// How long a worker takes to abandon a cancelled job.

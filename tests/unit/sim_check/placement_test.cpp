@@ -560,6 +560,43 @@ TEST_F(FaultScopeTest, OnlyAThrottledRunMovesForAWaitingViewer) {
   expect_violation("the logged cause did not occur");
 }
 
+/// At time 20, run "a" is hedged for segment 1.
+class HedgeTest : public PlacementTest {
+ protected:
+  HedgeTest() { add_hedge(20); }
+
+  void add_hedge(double time) { add_placement(time, {{"cause", "statement"}, {"action", "moved"}, {"late_index", 1}}); }
+};
+
+TEST_F(HedgeTest, NeedsAWaitingViewerAndHappensOnceForASegment) {
+  expect_violation("the logged cause did not occur");
+  add_statement(15, {{"state", "waiting"}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+  add_hedge(22);
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(HedgeTest, PermitsOneFurtherCopyOfTheSegment) {
+  add_statement(15, {{"state", "waiting"}});
+  add_worker_event(15.1, "segment_begun", 1);
+  encode_segment(20.1, 1, {{"host_index", 1}});
+  add_worker_event(22, "segment_abandoned", 1);
+  encode_segment(24, 2, {{"host_index", 1}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+  encode_segment(25, 1, {{"host_index", 2}});
+  expect_violation("moved to another host");
+}
+
+TEST_F(HedgeTest, FormerHostMayBeginItsCopyLast) {
+  add_statement(15, {{"state", "waiting"}});
+  encode_segment(20.1, 1, {{"host_index", 1}});
+  encode_segment(20.3, 1);
+  encode_segment(21, 2, {{"host_index", 1}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+  encode_segment(22, 3, {{"host_index", 2}});
+  expect_violation("moved to another host");
+}
+
 TEST_F(FaultScopeTest, AnOpenThatItsHostHasRefusedCannotExpire) {
   add_request(100, 101, {{"kind", "open"}, {"status", 503}, {"error", "no_quorum"}});
   add_placement(161, {{"cause", "expiry"}, {"viewer", "unknown"}});
@@ -800,6 +837,7 @@ TEST_F(PlacementAfterStatementTest, CountsTheSegmentsThatEachKindOfRuleChecked) 
   switch_runs(7);
   EXPECT_EQ(compute_summary().at("placement_check"), Json({{"change_count", 2},
                                                            {"fault_excused_change_count", 0},
+                                                           {"hedge_count", 0},
                                                            {"begun_count", 9},
                                                            {"run_checked_count", 9},
                                                            {"slot_checked_count", 4}}));
