@@ -15,8 +15,10 @@ import resource
 import secrets
 import subprocess
 import sys
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from operator import itemgetter
 from pathlib import Path
 
 from generate_workloads import list_generators
@@ -34,6 +36,7 @@ MAX_TRANSITION_P99_S = 4
 MAX_STALL_RATIO = 0.0001
 MAX_REPORT_DELAY_S = 30
 SAFE_BUFFER_S = 10
+MIN_SHOWN_STAGE_S = 0.1
 SLOW_RESOURCES = {"cpu": "cpu", "disk": "disk", "loss": "network"}
 
 
@@ -43,19 +46,18 @@ class Figure:
     is_met: bool
 
 
-def write_workload(name: str, seed: int, host_count: int, directory: Path) -> Json:
+def generate_workload(name: str, seed: int, host_count: int) -> Json:
     """A fleet that is doubled or halved has host_count hosts at its smallest."""
     is_resized = name in ("sites-doubling", "sites-halving", "sites-shutdown")
     generate = list_generators(2 * host_count if is_resized else host_count)[name]
-    workload = {"name": name, "seed": seed, **generate(random.Random(seed))}
-    (directory / "workload.json").write_text(json.dumps(workload))
-    return workload
+    return {"name": name, "seed": seed, **generate(random.Random(seed))}
 
 
-def run_workload(name: str, seed: int, host_count: int, directory: Path, options: list[str]) -> None:
-    """Run all parts, and merge them into directory. A violation is no failure."""
+def run_split_workload(workload: Json, directory: Path, options: list[str], host_prefix: Sequence[str] = ()) -> None:
+    """Run all parts, those with hosts behind host_prefix, and merge them into directory. A violation is no failure."""
     directory.mkdir(parents=True, exist_ok=True)
-    host_count = write_workload(name, seed, host_count, directory)["hosts"]["count"]
+    (directory / "workload.json").write_text(json.dumps(workload))
+    host_count = workload["hosts"]["count"]
     (directory / "secret").write_text(secrets.token_hex(32))
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     host_part_count = math.ceil(DESCRIPTORS_PER_CALLER * host_count**2 / descriptor_limit)
@@ -66,9 +68,10 @@ def run_workload(name: str, seed: int, host_count: int, directory: Path, options
     command += ["--client-machines", ",".join(addresses[host_part_count:])]
     part_directories = [directory / f"part-{index}" for index in range(len(addresses))]
     with (directory / "output.log").open("w") as log, ThreadPoolExecutor(len(addresses)) as waiters:
+        prefixes = [host_prefix] * host_part_count + [()] * CLIENT_PART_COUNT
         parts = [
-            subprocess.Popen([*command, "--part", str(index), "--output-dir", path], stdout=log, stderr=log)
-            for index, path in enumerate(part_directories)
+            subprocess.Popen([*prefix, *command, "--part", str(index), "--output-dir", path], stdout=log, stderr=log)
+            for index, (prefix, path) in enumerate(zip(prefixes, part_directories))
         ]
 
         def wait_for_part(part: subprocess.Popen[bytes]) -> None:
@@ -82,16 +85,29 @@ def run_workload(name: str, seed: int, host_count: int, directory: Path, options
         )
 
 
+def read_cold_waits(directories: list[Path]) -> list[Json]:
+    waits = [wait for path in directories for wait in json.loads((path / "waits.json").read_text())]
+    return [wait for wait in waits if wait["is_cold"] and wait["kind"] != "open"]
+
+
 def pool_waits(directories: list[Path], from_s: float, to_s: float) -> Json:
     command: list[str | Path] = [SIMULATOR, "pool", *directories, "--from-s", str(from_s), "--to-s", str(to_s)]
     waits: Json = json.loads(subprocess.run([*command, "--json"], stdout=subprocess.PIPE, check=False).stdout)["waits"]
-    return waits
+    # The source rendition of a kept film counts as cold, but needs no encoder.
+    transcodes_s = sorted(
+        wait["wait_s"]
+        for wait in read_cold_waits(directories)
+        if wait["rendition"] != "source" and from_s <= wait["start_time"] < to_s
+    )
+    p99_s = transcodes_s[math.ceil(0.99 * len(transcodes_s)) - 1] if transcodes_s else 0
+    return waits | {"cold_transcode": {"count": len(transcodes_s), "p99_s": p99_s}}
 
 
 def judge_waits(period_name: str, waits: Json, wait_class: str, max_p99_s: float) -> Figure:
     figures, cold_count = waits[wait_class], waits["cold"]["count"]
     percentiles = " / ".join(f"{figures[name]:.2f}" for name in ("p50_s", "p99_s", "max_s"))
     text = f"{period_name}: {wait_class} p50 / p99 / max {percentiles} s ({figures['count']} waits, {cold_count} cold)"
+    text += "; {count} cold transcodes, p99 {p99_s:.2f} s".format(**waits["cold_transcode"])
     return Figure(text, figures["p99_s"] <= max_p99_s and cold_count >= MIN_COLD_COUNT)
 
 
@@ -152,6 +168,26 @@ def judge_runs(directories: list[Path]) -> list[Figure]:
     return [*figures, Figure(failures or "no violation, no unserved wait", not failures)]
 
 
+def describe_wait(wait: Json) -> str:
+    parts_s = {"floor": wait["floor_s"] or 0, **wait["stages_s"]}
+    parts = ", ".join(f"{name} {part_s:.2f}" for name, part_s in parts_s.items() if part_s >= MIN_SHOWN_STAGE_S)
+    return f"{wait['wait_s']:.2f} s at {wait['start_time']:.0f} s, {wait['kind']} in {wait['rendition']}: {parts}"
+
+
+def describe_violation(example: Json) -> str:
+    evidence = example["evidence"]
+    fields = [evidence[name] for name in ("event", "action", "cause", "detail", "error") if name in evidence]
+    return f"{example['reason']} at {evidence['time']:.1f} s, host {evidence.get('host_index')}: {', '.join(fields)}"
+
+
+def list_details(directories: list[Path], count: int) -> list[str]:
+    """Describe up to count violations, and the count slowest cold waits."""
+    summaries = [json.loads((path / "summary.json").read_text()) for path in directories]
+    examples = [example for summary in summaries for example in summary["violation_examples"]]
+    cold_waits = sorted(read_cold_waits(directories), key=itemgetter("wait_s"), reverse=True)
+    return [*map(describe_violation, examples[:count]), *map(describe_wait, cold_waits[:count])]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("output_directory", type=Path)
@@ -160,6 +196,7 @@ def main() -> None:
     parser.add_argument("--seeds", nargs="+", type=int, default=list(range(1, 9)), help="one run for each")
     parser.add_argument("--hosts", type=int, default=99, help="the size of the fleet")
     parser.add_argument("--jobs", type=int, default=1, help="the number of simultaneous runs")
+    parser.add_argument("--details", type=int, default=3, help="how many violations and slowest cold waits to print")
     arguments, options = parser.parse_known_args()
     runs: dict[tuple[str, int], Path] = {
         (name, seed): arguments.output_directory / f"{name}-{seed}"
@@ -169,7 +206,7 @@ def main() -> None:
 
     def complete_run(run: tuple[str, int]) -> bool:
         if not (runs[run] / "summary.json").exists():
-            run_workload(*run, arguments.hosts, runs[run], options)
+            run_split_workload(generate_workload(*run, arguments.hosts), runs[run], options)
         return (runs[run] / "summary.json").exists()
 
     with ThreadPoolExecutor(arguments.jobs) as jobs:
@@ -184,6 +221,8 @@ def main() -> None:
         for figure in figures:
             print(f"  {'met ' if figure.is_met else 'MISS'} {figure.text}")
             is_met = is_met and figure.is_met
+        for line in list_details(directories, arguments.details):
+            print(f"    {line}")
     sys.exit(0 if is_met else 1)
 
 

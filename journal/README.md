@@ -27,6 +27,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [Sites and racks](failure-domains.md)
 - [Slow hosts](slow-hosts.md)
 - [Retry storms](retry-storms.md)
+- [Shedding new viewers](load-shedding.md)
 - [Telling a sick host from a damaged film](sick-hosts.md)
 - [Segment homes](segment-homes.md)
 - [The slowest waits under faults](partitions.md)

@@ -11,7 +11,7 @@ namespace playhead {
 Task<HttpResponse> FileApi::open_viewing(const ApiRequest& request) {
   HttpResponse response = co_await viewing_api_.open_viewing(request);
   const RequestBody body(request.http.body);
-  if (!body.contains("original") || !body.get_boolean("original")) {
+  if (response.status != 200 || !body.contains("original") || !body.get_boolean("original")) {
     co_return response;
   }
   Json reply = Json::parse(response.body.view());

@@ -38,14 +38,30 @@ void fill_replica_set(std::vector<HostId>& hosts, std::ranges::range auto&& choi
   }
 }
 
+/// The sampled candidates are the last, and come first here, so the replicas of a popular film do not gather on its
+/// first hosts.
+std::vector<HostId> order_replica_choices(const HostId& serving_host, const std::vector<HostId>& candidates,
+                                          const std::map<HostId, LoadProbeReply>& replies) {
+  std::vector choices{serving_host};
+  for (const bool accepts_overload : {false, true}) {
+    for (const HostId& host : candidates | std::views::reverse) {
+      if (accepts_overload || !replies.at(host).is_overloaded) {
+        append_unique(choices, host);
+      }
+    }
+  }
+  return choices;
+}
+
 }  // namespace
 
 HostAssigner::HostAssigner(Rpc& rpc, Membership& membership, const Revocations& revocations, ViewingTable& viewings,
-                           std::int64_t target_viewing_count, std::uint64_t seed)
+                           LoadShedder& shedder, std::int64_t target_viewing_count, std::uint64_t seed)
     : rpc_(rpc),
       membership_(membership),
       revocations_(revocations),
       viewings_(viewings),
+      shedder_(shedder),
       target_viewing_count_(target_viewing_count),
       random_(seed),
       full_hosts_(rpc.get_loop(), full_host_lifetime),
@@ -91,7 +107,8 @@ Task<HostAssignment> HostAssigner::assign_hosts(FilmId film) {
   }
 
   HostAssignment assignment{{std::ranges::min(candidates, {}, [&](const HostId& host) {
-    return std::pair(replies.at(host).is_draining, replies.at(host).excess_count);
+    const LoadProbeReply& reply = replies.at(host);
+    return std::tuple(reply.is_draining, reply.is_overloaded, reply.excess_count);
   })}};
   // Every open of the film probes the ranked candidates, so unused reservations would make them appear full.
   for (const HostId& host : ranked) {
@@ -101,9 +118,7 @@ Task<HostAssignment> HostAssigner::assign_hosts(FilmId film) {
   }
   const auto& fleet = membership_.get_hosts();
   if (candidates.size() > replica_count / 2 && fleet.size() >= replica_count) {
-    // The sampled candidates come last, so the replicas of a popular film do not gather on its first hosts.
-    std::vector<HostId> choices = assignment.hosts;
-    std::ranges::for_each(candidates | std::views::reverse, [&](const HostId& host) { append_unique(choices, host); });
+    std::vector<HostId> choices = order_replica_choices(assignment.hosts.front(), candidates, replies);
     fill_replica_set(assignment.hosts, membership_.spread_hosts(std::to_string(reservation), std::move(choices)));
     fill_replica_set(assignment.hosts, fleet | std::views::keys);
   }
@@ -155,16 +170,18 @@ std::vector<HostId> HostAssigner::sample_candidates(const std::vector<HostId>& e
   return hosts;
 }
 
-LoadProbeReply HostAssigner::answer_probe(std::uint64_t reservation) {
+Task<LoadProbeReply> HostAssigner::answer_probe(std::uint64_t reservation) {
   if (!revocations_.is_current()) {
     throw Error(ErrorCode::no_quorum, "this host refuses viewers until it has the revocations");
   }
   // Without reservations, all viewers who open before the first of them have attached would be told there is room.
   reservations_.insert(reservation);
   const std::int64_t expected_count = std::max(viewings_.count_attached() + 1, std::ssize(reservations_));
+  const bool is_overloaded = co_await shedder_.check_overload();
   const HostInfo& local = membership_.get_local_host();
-  return {local.is_draining || !local.slow_resource.empty(), std::max(expected_count - target_viewing_count_, 0L),
-          viewings_.issue_restate_token()};
+  co_return LoadProbeReply{local.is_draining || !local.slow_resource.empty(),
+                           std::max(expected_count - target_viewing_count_, 0L), viewings_.issue_restate_token(),
+                           is_overloaded};
 }
 
 }  // namespace playhead

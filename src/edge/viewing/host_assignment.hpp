@@ -4,6 +4,7 @@
 
 #include "catalogue/revocations.hpp"
 #include "core/expiring_set.hpp"
+#include "edge/viewing/load_shedder.hpp"
 #include "edge/viewing/viewing_table.hpp"
 
 namespace playhead {
@@ -21,8 +22,10 @@ struct LoadProbeReply {
   /// The number of viewers above the target if the probing open chooses the host.
   std::int64_t excess_count = 0;
   std::string restate_token;
+  /// See LoadShedder::check_overload().
+  bool is_overloaded = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LoadProbeReply, is_draining, excess_count, restate_token)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LoadProbeReply, is_draining, excess_count, restate_token, is_overloaded)
 
 /// Chooses the hosts of new viewings by probing a constant number of candidates, whatever the size of the fleet.
 ///
@@ -35,7 +38,7 @@ class HostAssigner {
  public:
   /// A host has room while it expects at most `target_viewing_count` viewers.
   HostAssigner(Rpc& rpc, Membership& membership, const Revocations& revocations, ViewingTable& viewings,
-               std::int64_t target_viewing_count, std::uint64_t seed);
+               LoadShedder& shedder, std::int64_t target_viewing_count, std::uint64_t seed);
 
   /// Returns three hosts, or one if the fleet has fewer or only one answers.
   Task<HostAssignment> assign_hosts(FilmId film);
@@ -46,12 +49,13 @@ class HostAssigner {
   std::vector<HostId> sample_distant_candidates();
   std::vector<HostId> draw_ranked_candidates(const FilmId& film);
   std::vector<HostId> sample_candidates(const std::vector<HostId>& excluded);
-  LoadProbeReply answer_probe(std::uint64_t reservation);
+  Task<LoadProbeReply> answer_probe(std::uint64_t reservation);
 
   Rpc& rpc_;
   Membership& membership_;
   const Revocations& revocations_;
   ViewingTable& viewings_;
+  LoadShedder& shedder_;
   std::int64_t target_viewing_count_;
   std::mt19937_64 random_;
   /// The hosts that recently had no room or answered late.

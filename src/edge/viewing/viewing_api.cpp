@@ -46,9 +46,10 @@ Statement parse_statement(const RequestBody& body, const FilmInfo& info) {
   return statement;
 }
 
+bool is_set(const RequestBody& body, const std::string& name) { return body.contains(name) && body.get_boolean(name); }
+
 bool is_adaptive_link(const RequestBody& body) {
-  const auto is_set = [&](const std::string& name) { return body.contains(name) && body.get_boolean(name); };
-  return is_set("plain") && !is_set("original") &&
+  return is_set(body, "plain") && !is_set(body, "original") &&
          (!body.contains("rendition") || body.get_string("rendition") == auto_rendition.value);
 }
 
@@ -111,7 +112,7 @@ ViewingApi::ViewingApi(Rpc& rpc, Membership& membership, Catalogue& catalogue, c
       indexes_(indexes),
       seek_points_(seek_points),
       homes_(homes),
-      assigner_(rpc, membership, revocations, viewings, options.target_viewing_count,
+      assigner_(rpc, membership, revocations, viewings, shedder_, options.target_viewing_count,
                 compute_checksum(generate_bytes_(8))) {}
 
 Task<ViewedFilm> ViewingApi::resolve_viewing(const ApiRequest& request, bool is_for_original) const {
@@ -156,12 +157,15 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
   const RequestBody body(request.http.body);
   const FilmId film_id(body.get_string("film_id"));
   request.require_film_access(film_id);
+  const bool has_played = is_set(body, "has_played");
+  if (request.disconnected.stop_requested() || !co_await shedder_.admit_open(has_played)) {
+    co_return refuse_request({ErrorCode::over_capacity, "this host lacks the CPU time for a further viewer"});
+  }
   const auto film =
       co_await wait_for_ready_film(loop_, catalogue_, film_id, options_.hold_timeout, request.disconnected);
   Statement statement = parse_opening_statement(body, film->info);
-  const bool is_original = body.contains("original") && body.get_boolean("original");
-  const bool is_plain = is_original || (body.contains("plain") && body.get_boolean("plain"));
-  const bool has_played = body.contains("has_played") && body.get_boolean("has_played");
+  const bool is_original = is_set(body, "original");
+  const bool is_plain = is_original || is_set(body, "plain");
   require_playable(body, film->info, statement.rendition, is_original);
   if (is_plain) {
     // Nobody waits until a player has the link.
@@ -183,7 +187,7 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
   }
 
   Json reply = Json::object();
-  if (body.contains("include_timeline") && body.get_boolean("include_timeline")) {
+  if (is_set(body, "include_timeline")) {
     const auto complete = co_await indexes_.load_timeline(film, deadline + 1s, request.disconnected);
     reply["timeline"] = describe_timeline(complete->info.timeline);
     reply["is_kept"] = film->was_kept;

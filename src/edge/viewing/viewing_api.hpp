@@ -61,6 +61,7 @@ class ViewingApi {
   FilmIndexes& indexes_;
   SeekPointFinder& seek_points_;
   LinkHomes& homes_;
+  LoadShedder shedder_{loop_, std::bind_front(&measure_queueing_delay, std::ref(loop_))};
   HostAssigner assigner_;
 };
 

@@ -1,0 +1,41 @@
+# Shedding new viewers
+
+## The problem
+
+After [the fixes of the retry storms](retry-storms.md), a fleet recovered from a lack of CPU time, but served nothing while it lasted. Every request waited in the same queue, so
+once that wait exceeded a player's timeout of 1 s, the viewers who were playing gave up their viewings and joined those who retried their opens.
+
+`bench/proxy_overload.py` puts six hosts on one core. 200 viewers play saved films, and from 30 s on 2,000 more arrive within 10 s. All retry without backoff.
+
+## Steps
+
+One run each, on a machine whose speed varied twofold with its other load, so the rows show mechanisms and not exact gains. The figure is the share of the time, from the
+rush on, for which the first 200 viewers waited or stalled. The first row's is too low, because viewers whose buffer had run out before their reopen still count as playing for it.
+
+| Build | First viewers | What the history showed |
+|---|---|---|
+| No shedding | 65% | No segment at all after 40 s, and 2,200 opens a second that timed out |
+| Hold opens while one pass of the loop takes over 5 ms | 21% | Opens still passed while statements took 260 to 830 ms. A timer fires at the start of the host's time slice, so one short pass often fits into it |
+| Measure ten passes, against 20 ms; send queued calls in one write | 4.5%; 22% on a slower machine | Hosts with a short delay admitted viewers and placed them on hosts with a long one. Unwinding the refusals' exceptions took a quarter of the CPU time |
+| Report overload in the probes of an open; refuse without an exception | 0.06% | No timeout |
+
+### Calls starved behind HTTP
+
+With the first version, all calls of one host timed out although its own requests took 200 ms. A channel wrote one frame and then waited for the write's completion, which the loop
+runs after all other ready work. So it sent one frame in each pass, while each of hundreds of HTTP connections got a turn too, and the timed-out calls and their cancellations stayed in its
+queue. It now encrypts all queued frames and writes them at once. The same queue was why a host with 5% of its CPU time got to its comparisons only after seconds.
+
+## Options for the signal
+
+| Option | Verdict |
+|---|---|
+| A limit on viewers | It depends on the processor, the bit rates and the other load |
+| The thread's utilization | One fast download saturates the loop without harming anyone, and would lock viewers out |
+| Lateness of timers | High on any busy machine, also when the proxy has almost nothing to do |
+| Latency of statements | It includes the round trips between sites, and hosts that have failed |
+| **The time of ten passes of the loop** | Zero while the loop's own queue is empty, whatever else runs, and about what a statement suffers |
+
+It is measured when an open arrives, so an idle host has no timer for it.
+
+Holding an open before refusing it does two things: a burst that ends within 0.6 s refuses nobody, and a client without backoff comes back about once a second instead of four times.
+The hold is shorter than a player's timeout, because a client that times out also closes its connection.
