@@ -12,14 +12,18 @@ from pathlib import Path
 from audit.checker.history import load_history
 from audit.checker.references import References
 from audit.checker.report import make_report
-from audit.client.load import run_load
+from audit.client.adaptive_player import SCRIPTED_PLAYER
+from audit.client.load import LoadOptions, run_load
+from audit.client.operator import OperatorOptions
+from audit.client.stock_player import PLAYER_COMMANDS
 from audit.client.transport import Transport
 from audit.client.viewing import Fleet
 from audit.host.faults import ENVIRONMENT_FAULTS, MACHINE_WIDE_FAULTS, PROCESS_FAULTS
 from audit.host.process import HostProcess
 from audit.host.supervisor import Supervisor, SupervisorOptions
+from audit.local import add_local_command
 from audit.records import Recorder
-from audit.schedule import parse_phases
+from audit.schedule import SITE_COUNT, parse_phases
 from audit.services.films import write_films
 from audit.services.runner import ServiceOptions, run_services
 
@@ -48,7 +52,16 @@ def run_client(arguments: argparse.Namespace) -> None:
     host_urls = [f"http://{address}" for address in arguments.hosts]
     fleet = Fleet(Transport(Recorder(arguments.output_dir)), host_urls, os.environ["PLAYHEAD_TOKEN"])
     phases = parse_phases(arguments.phases, arguments.start_time)
-    run_load(fleet, arguments.services_dir, arguments.viewers, arguments.crowd_size, phases, arguments.seed)
+    options = LoadOptions(
+        services_directory=arguments.services_dir,
+        viewer_count=arguments.viewers,
+        crowd_size=arguments.crowd_size,
+        players=arguments.players,
+        max_stream_count=arguments.max_streams,
+        operator=OperatorOptions(arguments.bin_dir, arguments.secret_file, arguments.uploaded_film),
+        seed=arguments.seed,
+    )
+    run_load(fleet, options, phases)
 
 
 def run_host(arguments: argparse.Namespace) -> None:
@@ -56,6 +69,7 @@ def run_host(arguments: argparse.Namespace) -> None:
     serve_options += ["--encoder-budget", str(arguments.encoder_budget)]
     options = SupervisorOptions(
         idle_delay_s=arguments.idle_delay_s,
+        site=arguments.site,
         encoder_budget=arguments.encoder_budget,
         fault_kinds=arguments.faults,
         mean_fault_interval_s=arguments.fault_interval_s,
@@ -64,7 +78,9 @@ def run_host(arguments: argparse.Namespace) -> None:
         earlier_command=arguments.earlier_command and arguments.earlier_command + serve_options,
         upgrade_offset=arguments.upgrade_offset,
     )
-    command = [*arguments.command, *serve_options, "--set", f"owner.idle_delay_s={arguments.idle_delay_s}"]
+    settings = [f"owner.idle_delay_s={arguments.idle_delay_s}", f"edge.max_streams_per_member={arguments.max_streams}"]
+    settings += [] if arguments.site is None else [f"cluster.site=site-{arguments.site}"]
+    command = arguments.command + serve_options + [f"--set={setting}" for setting in settings]
     host = HostProcess(Recorder(arguments.output_dir), command, arguments.address, arguments.data_dir)
     stop = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
@@ -88,6 +104,7 @@ def make_parser() -> argparse.ArgumentParser:
     run.add_argument("--start-time", type=float, required=True, help="Unix time of the first phase")
     run.add_argument("--phases", required=True, help="for example active:60,quiet:70,faults:300,restart:60")
     run.add_argument("--seed", type=int, default=1)
+    run.add_argument("--max-streams", type=int, default=0, help="edge.max_streams_per_member; above four for each host")
 
     parser = argparse.ArgumentParser(prog="python3 -m audit", description=__doc__)
     commands = parser.add_subparsers(required=True)
@@ -97,6 +114,8 @@ def make_parser() -> argparse.ArgumentParser:
     films.add_argument("--bin-dir", type=Path, required=True)
     films.add_argument("--duration-s", type=int, default=900)
     films.add_argument("--height", type=int, default=720, help="of release.mkv")
+
+    add_local_command(commands.add_parser("local", help="do all of a run on this machine; exit 1 on any violation"))
 
     services = commands.add_parser("services", parents=[run], help="run etcd and the swarms, and add the films")
     services.set_defaults(run_command=run_service_host)
@@ -117,6 +136,18 @@ def make_parser() -> argparse.ArgumentParser:
     client.add_argument("--services-dir", type=Path, required=True, help="the output directory of `services`")
     client.add_argument("--viewers", type=int, default=60)
     client.add_argument("--crowd-size", type=int, default=0, help="more viewers, who watch the first film together")
+    client.add_argument(
+        "--players",
+        nargs="*",
+        choices=[SCRIPTED_PLAYER, *PLAYER_COMMANDS],
+        default=[SCRIPTED_PLAYER] * 2,
+        help="of adaptive links",
+    )
+    client.add_argument("--bin-dir", type=Path, required=True)
+    client.add_argument(
+        "--secret-file", type=Path, required=True, help="the fleet's, for the host that restores its backup"
+    )
+    client.add_argument("--uploaded-film", type=Path, required=True, help="a short Matroska file")
 
     fault_kinds = PROCESS_FAULTS + ENVIRONMENT_FAULTS
     host = commands.add_parser("host", parents=[run], help="run and record one host, and inject faults")
@@ -124,6 +155,7 @@ def make_parser() -> argparse.ArgumentParser:
     host.add_argument("--address", required=True, metavar="HOST:PORT")
     host.add_argument("--data-dir", type=Path, required=True, help="its content will be damaged and deleted")
     host.add_argument("--encoder-budget", type=int, default=3)
+    host.add_argument("--site", type=int, choices=range(SITE_COUNT))
     host.add_argument("--idle-delay-s", type=int, default=10, help="the host's owner.idle_delay_s")
     host.add_argument(
         "--faults",

@@ -1,4 +1,4 @@
-"""The record files, version 3: one JSON object per line, each with `type` and `time`."""
+"""The record files, version 4: one JSON object per line, each with `type` and `time`."""
 
 import hashlib
 import json
@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 Json = dict[str, Any]
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 RECORDS_FILE_NAME = "records.jsonl"
 HOST_LOG_FILE_NAME = "host.log"
 INIT_SEGMENT_INDEX = -1

@@ -7,7 +7,11 @@ from typing import NamedTuple
 # overload: as active, while one member opens more viewings than the fleet can encode.
 # upgrade: as active, while the hosts change from an earlier release to this one, one after another.
 # restart: every host is killed and loses its source pieces, and the segments served so far are requested again.
-PHASE_NAMES = ("active", "faults", "quiet", "overload", "upgrade", "restart")
+# sites: as active, while one site after another goes silent or loses power, with no other fault.
+PHASE_NAMES = ("active", "faults", "quiet", "overload", "upgrade", "restart", "sites")
+SITE_COUNT = 3
+# Above etcd's lease, and as long again for the site's return.
+SITE_OUTAGE_S = 20
 STORM_INTERVAL_S = 20
 FIRST_STORM_DELAY_S = 5
 # Counted from the start of the last upgraded host. The schedule must have no fault in this time.
@@ -22,6 +26,14 @@ class Phase(NamedTuple):
     def list_storm_times(self) -> list[float]:
         offsets = range(FIRST_STORM_DELAY_S, math.floor(self.end - self.start), STORM_INTERVAL_S)
         return [self.start + offset for offset in offsets]
+
+    def list_site_outages(self, seed: int) -> list[tuple[float, int, str]]:
+        """Return the start, the site and the kind of fault of each outage."""
+        offsets = range(0, math.floor(self.end - self.start) - SITE_OUTAGE_S, 2 * SITE_OUTAGE_S)
+        return [
+            (self.start + offset, (seed + number) % SITE_COUNT, ("pause", "kill")[number % 2])
+            for number, offset in enumerate(offsets)
+        ]
 
 
 def list_phases_after_upgrade(phases: list[Phase]) -> list[Phase]:

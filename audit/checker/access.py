@@ -1,4 +1,4 @@
-"""A revocation ends a member's or a link's access on every host, and ends nothing else."""
+"""A revocation ends a member's, a device's or a link's access on every host, and ends nothing else."""
 
 from collections.abc import Iterator
 
@@ -25,6 +25,7 @@ def list_revocations(history: History, credential: Json) -> list[Json]:
         revocation
         for revocation in history.list_requests("revoke")
         if revocation.get("revoked_viewer", "") == credential.get("viewer")
+        or revocation.get("revoked_device", "") == credential.get("device")
         or (
             revocation.get("revoked_member") == credential["member"]
             # A host can still act on a request that the client has given up.
@@ -66,7 +67,7 @@ def check_revocations(history: History) -> Iterator[Violation]:
             enforceable = [item for item in revocations if is_enforceable(history, item, request, credential)]
             if enforceable and not is_delayed_by_pause(history, request, enforceable[0]):
                 yield Violation("revoked_access_served", request | {"revocation": enforceable[0]})
-        elif request.get("reply", {}).get("reason", "").endswith("_revoked"):
+        elif request.get("reply", {}).get("reason", "").endswith(("_revoked", "device_removed")):
             if not any(revocation["start"] <= request["time"] for revocation in revocations):
                 yield Violation("unrevoked_access_refused", request)
 

@@ -24,6 +24,8 @@ PLAYHEAD_LEASE_S = 15
 MAX_HEARTBEAT_DELAY_S = 0.5
 # A replica that missed a close asks the others after 11 s without a statement, which it checks every 3 s.
 CLOSE_PROPAGATION_S = 14
+# A host may infer a pause until the buffer that it assumes for a silent player has run out.
+INFERRED_PAUSE_S = 22
 
 
 class Cause(NamedTuple):
@@ -72,6 +74,7 @@ class Causes:
                 self._add_viewing(None, [request])
         for viewer, requests in requests_by_viewer.items():
             self._add_viewing(viewer, requests)
+        self._link_renditions: dict[str, set[str]] = {}
         self._add_links()
         self._add_revocations()
 
@@ -132,23 +135,30 @@ class Causes:
 
     def _add_links(self) -> None:
         """The host infers a plain link's statements from its requests, so each is a cause, and so is the expiry."""
-        requests = [
-            request
-            for request in self._history.list_requests("link_media", "access_probe")
-            if request["kind"] == "link_media" or (request.get("is_media") and request["status"] in (200, 206, 307))
-        ]
+        requests_by_link = defaultdict(list)
+        revocations = self._history.list_requests("revoke")
+        revocation_times = {item.get("revoked_viewer"): item["time"] for item in revocations if item["status"] == 200}
+        for request in self._history.list_requests("link_media", "link_entry", "access_probe"):
+            if request["kind"] != "access_probe" or (request.get("is_media") and request["status"] in (200, 206, 307)):
+                requests_by_link[request.get("viewer", "")].append(request)
         for opening in self._history.list_requests("open_link"):
             if not (rendition := opening["body"].get("rendition")):
                 continue
             viewer, causes = opening.get("reply", {}).get("viewer_key"), self._causes_by_film[opening["film"]]
-            link_requests = [opening, *(request for request in requests if request["viewer"] == viewer)]
-            for request in link_requests:
+            link_requests, renditions = [opening, *requests_by_link[viewer]], {rendition}
+            for request, following in zip(link_requests, [*link_requests[1:], None]):
                 start, end = request["start"] - CLOCK_TOLERANCE_S, request["time"] + STATEMENT_EFFECT_S
-                causes.append(Cause(start, end, viewer, {rendition}))
+                if rendition == "auto":
+                    renditions = renditions | {request.get("rendition", rendition)}
+                    # Unlike the other links, it is not revoked at once, so the host can infer a pause.
+                    silence_end = following["start"] if following else revocation_times.get(viewer, math.inf)
+                    end = max(end, min(request["time"] + INFERRED_PAUSE_S, silence_end))
+                causes.append(Cause(start, end, viewer, renditions))
+            self._link_renditions[viewer] = renditions
             if viewer not in self._revoked_viewers and not is_refused(opening):
                 start = max(item["start"] for item in link_requests if item is opening or item["status"] == 200)
                 end += VIEWING_EXPIRY_S + PLAYHEAD_LEASE_S
-                causes.append(Cause(start + VIEWING_EXPIRY_S - CLOCK_TOLERANCE_S, end, viewer, {rendition}, True))
+                causes.append(Cause(start + VIEWING_EXPIRY_S - CLOCK_TOLERANCE_S, end, viewer, renditions, True))
 
     def _add_revocations(self) -> None:
         """A revocation closes the viewings that it concerns, also one that a failed open has left behind."""
@@ -161,11 +171,13 @@ class Causes:
         ]
         for opening in [*list_credentials(self._history).values(), *failed_openings]:
             viewer = opening.get("viewer")
-            for revocation in list_revocations(self._history, opening):
+            # A link to the film's own file has no run.
+            for revocation in list_revocations(self._history, opening) if "rendition" in opening["body"] else []:
                 if not viewer and revocation["start"] > opening["time"] + VIEWING_EXPIRY_S:
                     continue
                 end = revocation["time"] + REVOCATION_DELAY_S + STATEMENT_EFFECT_S
-                cause = Cause(revocation["start"] - CLOCK_TOLERANCE_S, end, viewer, {opening["body"].get("rendition")})
+                renditions = self._link_renditions.get(viewer or "", {opening["body"].get("rendition")})
+                cause = Cause(revocation["start"] - CLOCK_TOLERANCE_S, end, viewer, renditions)
                 self._causes_by_film[opening["film"]].append(cause)
 
     def _add_viewing(self, viewer: str | None, requests: list[Json]) -> None:

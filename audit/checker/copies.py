@@ -45,6 +45,9 @@ class CopyTable:
     def count_copies(self, key: SegmentKey, profile: str | None = None) -> int:
         return len({copy.host for copy in self._copies[key] if is_same_profile(copy.profile, profile)})
 
+    def list_host_copies(self, host: str) -> list[tuple[SegmentKey, str | None]]:
+        return [(key, copy.profile) for key, copies in self._copies.items() for copy in copies if copy.host == host]
+
     def replay_history(self, history: History, *other_types: str) -> Iterator[tuple[Json, list[Removal]]]:
         """Apply and yield each record, with the copies that it removes from its host."""
         for record in history.list_records(*SAVES, *REMOVALS, "inventory", *other_types):

@@ -152,6 +152,9 @@ class Losses:
     def was_lost(self, key: SegmentKey, start: float, end: float) -> bool:
         return any(lost_at <= end and start <= saved_at for lost_at, saved_at in self._periods.get(key, []))
 
+    def list_lost_sources(self) -> set[str]:
+        return {key.film for key in self._periods if is_chunk(key)}
+
     def has_film_lost_segment(self, film: str, time: float) -> bool:
         return any(key.film == film and not is_chunk(key) and self.was_lost(key, 0, time) for key in self._periods)
 

@@ -14,6 +14,9 @@ from audit.schedule import Phase
 CLOCK_TOLERANCE_S = 0.25
 # Other hosts can learn of a film's new profile from etcd before the host that wrote it has logged the move.
 MOVE_LOG_DELAY_S = 1
+SLOWING_FAULTS = ("slow_cpu", "slow_disk")
+# A host judges its last eight comparisons, of which it makes one a second.
+SLOWNESS_DETECTION_S = 8
 
 
 class Violation(NamedTuple):
@@ -88,6 +91,22 @@ def read_log_events(log_path: Path, samples: list[Json]) -> Iterator[Json]:
         yield event | {"type": event["event"], "time": min(times, key=lambda time: abs(time - previous_time))}
 
 
+def add_slowness_changes(history: History) -> None:
+    """A host that an injected fault has slowed steps aside, and returns minutes later. Both are part of that fault."""
+    slowed_hosts = set()
+    for event in history.list_records("host_slow", "host_no_longer_slow"):
+        host, time = event["host"], event["time"]
+        faults = history.list_faults(time - SLOWNESS_DETECTION_S, time)
+        if event["type"] == "host_slow" and any(
+            fault.get("host") == host and fault["kind"] in SLOWING_FAULTS for fault in faults
+        ):
+            slowed_hosts.add(host)
+        if host in slowed_hosts:
+            history.add_record({"type": "fault", "kind": "slowness_change", "host": host, "start": time, "time": time})
+        if event["type"] == "host_no_longer_slow":
+            slowed_hosts.discard(host)
+
+
 def load_history(directory: Path) -> History:
     history = History()
     for path in sorted(directory.rglob(RECORDS_FILE_NAME)):
@@ -101,6 +120,7 @@ def load_history(directory: Path) -> History:
             records = [record | {"host": address, "named_host": record.get("host")} for record in records]
         for record in records:
             history.add_record(record)
+    add_slowness_changes(history)
     upgrades = [fault for fault in history.list_records("fault") if fault["kind"] == "upgrade"]
     if upgrades and history.list_records("host_handshake_refused"):
         # The two releases have different host protocols, so they are partitioned until the last host is upgraded.

@@ -71,7 +71,7 @@ def is_drain_move(history: History, change: Json, hosts: list[str]) -> bool:
         change["cause"] == "operator"
         and is_move
         and any(
-            fault["kind"] in ("terminate", "upgrade") and touches_any_host(fault, hosts)
+            fault["kind"] in ("terminate", "upgrade", "retire") and touches_any_host(fault, hosts)
             for fault in history.list_faults(change["time"] - FAULT_EFFECT_S, change["time"])
         )
     )

@@ -16,12 +16,20 @@ from audit.records import INIT_SEGMENT_INDEX, ORIGINAL_FILE, Json, SegmentKey, S
 ReferenceKey = tuple[str, SegmentKey | SpanKey]
 
 
+class PrefixKey(NamedTuple):
+    profile: str
+    key: SegmentKey | SpanKey
+    size: int
+
+
 class Expectations(NamedTuple):
     # The results of describe_content().
     segments: dict[ReferenceKey, Json]
     # The digests of ranges of the films' own files.
     file_ranges: dict[SpanKey, str]
     file_sizes: dict[str, int]
+    # The digests of the bytes that cut replies must have had.
+    prefixes: dict[PrefixKey, str]
 
 
 def describe_content(content: bytes) -> Json:
@@ -48,10 +56,13 @@ class References:
         self._film_paths = film_paths
         self._cache_path = cache_path
 
-    def compute_expectations(self, keys: Iterable[ReferenceKey], file_ranges: Iterable[SpanKey]) -> Expectations:
+    def compute_expectations(
+        self, keys: Iterable[ReferenceKey], file_ranges: Iterable[SpanKey], prefixes: Iterable[PrefixKey]
+    ) -> Expectations:
         sizes = {film: path.stat().st_size for film, path in self._film_paths.items()}
         digests = {key: compute_digest(self._read_file_range(key)) for key in set(file_ranges)}
-        return Expectations(self._describe_segments(set(keys)), digests, sizes)
+        prefix_digests = {item: compute_digest(self._read_content(item[:2])[: item.size]) for item in set(prefixes)}
+        return Expectations(self._describe_segments(set(keys)), digests, sizes, prefix_digests)
 
     def _describe_segments(self, keys: set[ReferenceKey]) -> dict[ReferenceKey, Json]:
         names = {
@@ -72,12 +83,17 @@ class References:
             return file.read(key.end - key.begin)
 
     def _compute_reference(self, reference_key: ReferenceKey) -> Json:
+        return describe_content(self._read_content(reference_key))
+
+    def _read_content(self, reference_key: ReferenceKey) -> bytes:
         profile, key = reference_key
+        if isinstance(key, SpanKey) and key.rendition == ORIGINAL_FILE:
+            return self._read_file_range(key)
         indexes = range(key.begin, key.end) if isinstance(key, SpanKey) else [key.segment_index]
         command = [str(self._workers[profile]), "reference", str(self._film_paths[key.film]), *self._encoder_options]
         command += ["--rendition", key.rendition]
         selections = (["--init"] if index == INIT_SEGMENT_INDEX else ["--index", str(index)] for index in indexes)
-        return describe_content(b"".join(subprocess.check_output([*command, *selection]) for selection in selections))
+        return b"".join(subprocess.check_output([*command, *selection]) for selection in selections)
 
 
 @cache

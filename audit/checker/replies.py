@@ -5,9 +5,12 @@ from itertools import pairwise
 from operator import itemgetter
 
 from audit.checker.access import list_requests_after_revocation
+from audit.checker.cut_replies import is_cut_for_cause
 from audit.checker.fault_scope import FaultScope
 from audit.checker.history import MOVE_LOG_DELAY_S, History, Violation
-from audit.host.faults import PROCESS_FAULTS
+from audit.checker.member_state import is_device_lost
+from audit.checker.streams import list_displaced_viewers
+from audit.host.faults import OUTAGE_FAULTS
 from audit.records import ORIGINAL_FILE, Json
 
 MAX_HOLD_S = 15
@@ -15,7 +18,7 @@ MAX_HOLD_S = 15
 SUSPICION_LIFETIME_S = 5
 # A request that takes longer has been held.
 MAX_UNHELD_S = 1
-OUTAGES = (*PROCESS_FAULTS, "power_loss", "fleet_restart", "upgrade")
+OUTAGES = (*OUTAGE_FAULTS, "power_loss", "fleet_restart", "upgrade")
 
 
 def list_outages(history: History, request: Json, start: float) -> list[Json]:
@@ -51,6 +54,9 @@ def is_closed_for(request: Json, reason: str) -> bool:
 
 def has_moved(history: History, request: Json) -> bool:
     """Return whether request is refused because its film has really left the profile of its viewing."""
+    # A link survives a move, except at a host of the earlier release.
+    if request["kind"].startswith("link_") and not history.is_earlier_release(request["host"], request["time"]):
+        return False
     return is_closed_for(request, "profile_changed") and any(
         (move["film"], move["previous_profile"]) == (request["film"], request.get("profile"))
         and move["time"] < request["time"] + MOVE_LOG_DELAY_S
@@ -87,6 +93,7 @@ def check_replies(history: History) -> Iterator[Violation]:
     # Only a viewer's own close may end its held requests with an error that is not retryable.
     closing_viewers = {request["viewer"] for request in history.list_requests("close")}
     revoked_request_ids = set(map(id, list_requests_after_revocation(history)))
+    displaced_viewers = list_displaced_viewers(history)
     for request in history.list_records("request"):
         is_revoked = id(request) in revoked_request_ids
         if request["kind"] == "readiness":
@@ -96,12 +103,16 @@ def check_replies(history: History) -> Iterator[Violation]:
         elif request["status"] == 0:
             # The client abandons statements after a short timeout.
             outages = list_outages(history, request, request.get("idle_since", request["start"]))
-            if request["failure"] != "TimeoutError" and not outages and not (is_revoked and "answered_at" in request):
+            is_cut = (is_revoked and "answered_at" in request) or is_cut_for_cause(history, request)
+            if request["failure"] != "TimeoutError" and not outages and not is_cut:
                 yield Violation("connection_failed", request)
         elif request["status"] >= 400 and not is_retryable_refusal(request):
             is_closed = request["time"] > close_times.get(request.get("viewer", ""), float("inf"))
             if request["kind"] == "segment" and request["time"] - request["start"] > MAX_UNHELD_S:
                 is_closed = is_closed and request["viewer"] in closing_viewers
-            is_ended = (is_closed or is_revoked) and request["status"] < 500
+            is_displaced = request.get("viewer") in displaced_viewers and is_closed_for(request, "stream_limit")
+            # check_pairings() judges unknown codes.
+            is_unknown = ("code" in request and request["status"] == 404) or is_device_lost(history, request)
+            is_ended = (is_closed or is_revoked or is_displaced or is_unknown) and request["status"] < 500
             if not (is_ended or has_moved(history, request) or is_being_indexed(history, request)):
                 yield Violation("refusal_not_retryable", request)

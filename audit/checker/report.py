@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from itertools import chain
 
 from audit.checker.access import check_revocations, list_requests_after_revocation
+from audit.checker.backup import check_backups
 from audit.checker.causes import FAULT_EFFECT_S, Causes
 from audit.checker.content import (
     check_content,
@@ -15,12 +16,14 @@ from audit.checker.content import (
     list_served_requests,
     list_served_spans,
 )
+from audit.checker.cut_replies import check_cut_replies, list_cut_replies
 from audit.checker.dithering import check_dithering
 from audit.checker.durability import check_refetches, check_saved_copies, check_served_after_save
 from audit.checker.fair_share import check_fair_share, list_contended_waits
 from audit.checker.generations import check_generations, list_superseded_requests
 from audit.checker.history import History, Violation
 from audit.checker.hosts import check_budget, check_processes
+from audit.checker.idle import list_idle_runs
 from audit.checker.library import (
     check_kept_films,
     check_source_reports,
@@ -30,10 +33,14 @@ from audit.checker.library import (
     list_source_reports,
     list_stored_chunks,
 )
+from audit.checker.links import check_links
+from audit.checker.member_state import check_pairings, check_positions, measure_position_coverage
 from audit.checker.placement import check_placement, has_logged_cause, list_steady_events, list_undisturbed_events
 from audit.checker.progress import check_progress, check_track_progress, list_slow_waits
 from audit.checker.references import Expectations, References
 from audit.checker.replies import check_replies, measure_hold_s
+from audit.checker.sites import check_retirements, check_site_outages, list_judged_probes
+from audit.checker.streams import check_stream_limit, list_displaced_viewers
 from audit.checker.trash import check_trashed_films, measure_trash_coverage, split_trashed_films
 from audit.checker.upgrade import check_upgrade
 from audit.records import ORIGINAL_FILE, Json
@@ -56,12 +63,19 @@ CHECKS = (
     check_fair_share,
     check_track_progress,
     check_upgrade,
+    check_links,
+    check_positions,
+    check_pairings,
+    check_stream_limit,
+    check_site_outages,
+    check_retirements,
 )
 
 
 def find_violations(history: History, causes: Causes, expectations: Expectations) -> Iterator[Violation]:
     yield from check_content(history, expectations)
     yield from check_link_content(history, expectations)
+    yield from check_cut_replies(history, expectations)
     yield from check_stored_chunks(history, expectations.file_ranges)
     yield from check_progress(history, causes.faults)
     yield from check_placement(history, causes)
@@ -71,12 +85,17 @@ def find_violations(history: History, causes: Causes, expectations: Expectations
 
 def make_report(history: History, references: References) -> Json:
     evidence_by_check = defaultdict(list)
+    backup_violations = list(check_backups(history))
     history, trash_history = split_trashed_films(history)
     causes = Causes(history)
     file_ranges = [key for _, key in list_served_spans(history) if key.rendition == ORIGINAL_FILE]
     file_ranges += [key for _, key, _ in list_stored_chunks(history)]
-    expectations = references.compute_expectations(list_reference_keys(history), file_ranges)
-    for check, evidence in chain(find_violations(history, causes, expectations), check_trashed_films(trash_history)):
+    expectations = references.compute_expectations(
+        list_reference_keys(history), file_ranges, [key for _, key in list_cut_replies(history)]
+    )
+    for check, evidence in chain(
+        find_violations(history, causes, expectations), check_trashed_films(trash_history), backup_violations
+    ):
         evidence_by_check[check].append(evidence)
     violations = {
         check: {"count": len(evidence), "examples": evidence[:EXAMPLE_COUNT]}
@@ -105,10 +124,22 @@ def measure_coverage(history: History, causes: Causes) -> Json:
         "compared_replies": len(list_served_requests(history)),
         "compared_replies_by_rendition": Counter(request["rendition"] for request in list_served_requests(history)),
         "compared_link_replies": Counter(key.rendition for _, key in list_served_spans(history)),
+        "compared_cut_replies": len(list_cut_replies(history)),
+        "streamed_replies": sum("Playhead-Streamed" in request.get("headers", {}) for request in requests),
         "compared_chunks": len(list_stored_chunks(history)),
         "seek_point_replies": sum(request["status"] == 200 for request in history.list_requests("seek_point")),
         "confirmed_revocations": sum(request["status"] == 200 for request in history.list_requests("revoke")),
         "requests_after_revocation": len(list_requests_after_revocation(history)),
+        "adaptive_link_replies": Counter(
+            f"{request['player']}: {request['status']}" for request in requests if "player" in request
+        ),
+        "position_reads": measure_position_coverage(history),
+        "device_replies": Counter(request["status"] for request in requests if "device" in request),
+        "streams_over_limit": len(list_displaced_viewers(history)),
+        "probes_without_a_site": len(list_judged_probes(history)),
+        "idle_runs": len(list_idle_runs(history)),
+        "backup_exit_codes": Counter(backup["exit_code"] for backup in history.list_records("backup")),
+        "restored_films": sum(len(restore["backup"]["films"]) for restore in history.list_records("restore")),
         "source_states": Counter(
             report["state"] for reports in list_source_reports(history).values() for report in reports
         ),

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator
 
+from audit.checker.backup import check_uploads
 from audit.checker.copies import list_damaged_digests, list_inventory_files
 from audit.checker.durability import check_saved_copies
 from audit.checker.history import History, Violation
@@ -12,8 +13,8 @@ COMMAND_KINDS = ("remove", "undelete", "release", "keep")
 
 
 def split_trashed_films(history: History) -> tuple[History, History]:
-    """Return the history of the watched films, and that of the trashed films, in which their segments are left out."""
-    film_ids = {record["film"] for record in history.list_records("trashed_film")}
+    """Return the history of the watched films, and that of the trashed and uploaded films without their segments."""
+    film_ids = {record["film"] for record in history.list_records("trashed_film", "uploaded_film")}
     watched, trashed = History(), History()
     for record in history.list_records(*history.records):
         if record["type"] == "inventory":
@@ -34,7 +35,8 @@ def split_trashed_films(history: History) -> tuple[History, History]:
 def check_trashed_films(history: History) -> Iterator[Violation]:
     """history is the second result of split_trashed_films."""
     yield from check_saved_copies(history)
-    for film in history.list_records("trashed_film"):
+    yield from check_uploads(history)
+    for film in history.list_records("trashed_film", "uploaded_film"):
         yield from check_bytes(history, film)
         yield from check_return(history, film)
 
@@ -58,14 +60,17 @@ def check_return(history: History, film: Json) -> Iterator[Violation]:
         for file in list_inventory_files(inventory)
         if file.film == film["film"]
     }
-    for read in history.list_records("trashed_film_read"):
+    for read in history.list_records("trashed_film_read", "uploaded_film_read"):
         if read["film"] == film["film"] and not read["is_complete"] and stored_digests >= set(film["chunk_digests"]):
-            yield Violation("undeleted_film_unreadable", read)
+            yield Violation(
+                "undeleted_film_unreadable" if film["type"] == "trashed_film" else "kept_film_unreadable", read
+            )
 
 
 def measure_trash_coverage(history: History) -> Json:
     commands = history.list_requests(*COMMAND_KINDS)
     return {
         "confirmed_film_commands": Counter(command["kind"] for command in commands if command["status"] == 200),
+        "uploaded_films_read": sum(read["is_complete"] for read in history.list_records("uploaded_film_read")),
         "undeleted_films_read": sum(read["is_complete"] for read in history.list_records("trashed_film_read")),
     }

@@ -44,6 +44,10 @@ class Film:
         """Return the first segment that a player needs in order to show the one at index."""
         return self.seek_points[bisect_right(self.seek_points, index) - 1] if rendition == SOURCE_RENDITION else index
 
+    def get_interval(self, number: int) -> tuple[int, int]:
+        """Return the first segment of a keyframe interval, and that of the next."""
+        return self.seek_points[number], [*self.seek_points, self.segment_count][number + 1]
+
     def describe_timeline(self) -> Json:
         starts_s = [self.get_segment_start_s(index) for index in range(self.segment_count + 1)]
         return {"film": self.id, "profile": self.profile, "segment_starts_s": starts_s, "seek_points": self.seek_points}

@@ -30,6 +30,19 @@ def poll_source_states(fleet: Fleet, film_ids: list[str]) -> set[str]:
     return kept_film_ids
 
 
+def read_file(fleet: Fleet, film_id: str) -> bool:
+    """Read a short film's own file in one request, and return whether it arrived."""
+    url = f"{random.choice(fleet.host_urls)}/v1/viewings"
+    opening = fleet.call_api("POST", url, {"film_id": film_id, "original": True}, kind="open_link", film=film_id)
+    if opening["status"] != 200:
+        return False
+    file_url = opening["reply"]["file_url"]
+    return bool(
+        fleet.transport.send_request("GET", file_url, timeout_s=READ_TIMEOUT_S, kind="file", film=film_id)["status"]
+        == 200
+    )
+
+
 def read_whole_file(fleet: Fleet, film: Film, deadline: float) -> None:
     """Read the film's own file, and record whether all of it arrived."""
     with ThreadPoolExecutor(LINK_COUNT) as pool:
@@ -44,9 +57,12 @@ def read_share(fleet: Fleet, film: Film, share_index: int, deadline: float) -> b
     progress_at = recorder.get_time()
     while offset < end and recorder.get_time() < min(deadline, progress_at + READ_TIMEOUT_S):
         if not link:
+            # The links of one member would exceed the limit of streams.
+            if not (member := fleet.issue_token(f"reader-{film.id}-{share_index}")):
+                continue
             url = f"{random.choice(fleet.host_urls)}/v1/viewings"
             body = {"film_id": film.id, "position_s": 0, "original": True}
-            if (opening := fleet.call_api("POST", url, body, kind="open_link", film=film.id))["status"] == 200:
+            if (opening := member.call_api("POST", url, body, kind="open_link", film=film.id))["status"] == 200:
                 link, size = (
                     OriginalLink(fleet.transport, film, opening, random.Random()),
                     opening["reply"]["size_bytes"],

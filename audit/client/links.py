@@ -4,6 +4,7 @@ import math
 import random
 from abc import ABC, abstractmethod
 from typing import Any
+from urllib.parse import urljoin, urlsplit
 
 from audit.client.film import Film
 from audit.client.transport import Transport
@@ -52,7 +53,7 @@ class PlainLink(Access):
         name, end = str(begin), begin + 1
         if rendition == SOURCE_RENDITION:
             number = film.seek_points.index(begin)
-            name, end = f"interval-{number}", [*film.seek_points, film.segment_count][number + 1]
+            name, end = f"interval-{number}", film.get_interval(number)[1]
         span = SpanKey(film.id, rendition, begin, end)
         self._media_path = f"{rendition}/{name}.m4s"
         record = self.send_request("GET", f"{self.base_url}/{self._media_path}", kind="link_media", span=span)
@@ -74,11 +75,17 @@ class OriginalLink(Access):
             self.progress = end % size / size
         return record
 
-    def read_range(self, begin: int, end: int, **options: Any) -> Json:
+    def read_range(self, begin: int, end: int, host_url: str | None = None, **options: Any) -> Json:
         span = SpanKey(self._film.id, ORIGINAL_FILE, begin, end)
         headers = {"Range": f"bytes={begin}-{end - 1}"}
+        file_url = self.opening["reply"]["file_url"]
         return self.send_request(
-            "GET", self.opening["reply"]["file_url"], headers=headers, kind="link_media", span=span, **options
+            "GET",
+            urljoin(host_url or file_url, urlsplit(file_url).path),
+            headers=headers,
+            kind="link_media",
+            span=span,
+            **options,
         )
 
 

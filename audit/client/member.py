@@ -118,7 +118,7 @@ class Member:
                 continue
             fleet, access = generator.choice(candidates)
             if generator.random() < 0.4:
-                fleet.call_api("GET", f"{generator.choice(fleet.host_urls)}/v1/films", kind="access_probe")
+                fleet.call_api("GET", f"{generator.choice(fleet.host_urls)}/v1/films?limit=1", kind="access_probe")
                 continue
             # A request for media would steer a link that is not revoked.
             is_media = access.revoked_at < deadline and generator.random() < 0.5

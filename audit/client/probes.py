@@ -9,6 +9,7 @@ RANGE_SLICES = {"bytes=0-99": slice(100), "bytes=100-": slice(100, None), "bytes
 REQUEST_VARIANTS: list[Json] = [
     {},
     {},
+    {"accepts_stream": True},
     {"method": "HEAD"},
     {"headers": {"If-None-Match": "*"}},
     {"headers": {"If-Modified-Since": "Fri, 01 Jan 2100 00:00:00 GMT"}},

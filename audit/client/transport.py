@@ -3,7 +3,7 @@
 import json
 import threading
 from contextlib import suppress
-from http.client import HTTPConnection, HTTPException, HTTPResponse
+from http.client import HTTPConnection, HTTPException, HTTPResponse, IncompleteRead
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -13,11 +13,10 @@ from audit.records import Json, Recorder, compute_digest
 REQUEST_TIMEOUT_S = 30.0
 # Below the default of http.idle_timeout_s, so a host has no reason to close a connection that is reused.
 MAX_IDLE_S = 30
-RECORDED_HEADERS = ("Content-Range", "Retry-After", "Cache-Control", "Server-Timing")
+RECORDED_HEADERS = ("Content-Range", "Retry-After", "Cache-Control", "Server-Timing", "Playhead-Streamed")
 
 
-def describe_response(response: HTTPResponse) -> Json:
-    content = response.read()
+def describe_response(response: HTTPResponse, content: bytes) -> Json:
     reply: Json = {
         "status": response.status,
         "headers": {name: response.headers[name] for name in RECORDED_HEADERS if name in response.headers},
@@ -31,8 +30,12 @@ def describe_response(response: HTTPResponse) -> Json:
 class Transport(threading.local):
     """Keeps one connection per thread and host. A request that gets no complete reply has status 0."""
 
-    def __init__(self, recorder: Recorder) -> None:
+    def __init__(self, recorder: Recorder, record_type: str = "request") -> None:
         self.recorder = recorder
+        self._record_type = record_type
+        # Those of this thread's last reply.
+        self.content = b""
+        self.headers: dict[str, str] = {}
         self._connections: dict[str, HTTPConnection] = {}
         self._idle_since: dict[str, float] = {}
 
@@ -56,15 +59,33 @@ class Transport(threading.local):
         request: Json = {"start": self.recorder.get_time(), "host": host, "method": method, "body": body, **labels}
         if connection.sock:
             request["idle_since"] = self._idle_since[host]
+        self.content, self.headers = b"", {}
         try:
             connection.request(
                 method, url.partition(host)[2], json.dumps(body).encode() if body else None, headers or {}
             )
             response = connection.getresponse()
             request["answered_at"] = self.recorder.get_time()
-            reply = describe_response(response)
+            self._read_body(response, request)
+            reply = describe_response(response, self.content)
         except (OSError, HTTPException) as error:
             connection.close()
             reply = {"status": 0, "failure": type(error).__name__}
+            if "answered_at" in request:
+                cut = {"status": response.status, "is_streamed": "Playhead-Streamed" in response.headers}
+                reply["cut"] = cut | {"size": len(self.content), "digest": compute_digest(self.content)}
         self._idle_since[host] = self.recorder.get_time()
-        return self.recorder.write_record("request", **request, **reply)
+        return self.recorder.write_record(self._record_type, **request, **reply)
+
+    def _read_body(self, response: HTTPResponse, request: Json) -> None:
+        """Keep what has arrived before a failure."""
+        self.headers, parts = dict(response.headers), []
+        try:
+            while part := response.read1():
+                parts.append(part)
+                request["last_byte_time"] = self.recorder.get_time()
+        finally:
+            self.content = b"".join(parts)
+        if response.length:
+            raise IncompleteRead(self.content, response.length)
+        response.close()

@@ -4,7 +4,7 @@ import random
 import time
 from pathlib import Path
 
-from audit.client.library import READ_TIMEOUT_S, poll_source_states
+from audit.client.library import READ_TIMEOUT_S, poll_source_states, read_file
 from audit.client.stored_segments import wait_for_restart
 from audit.client.viewing import RETRY_DELAY_S, Fleet
 from audit.records import RECORDS_FILE_NAME, read_records
@@ -66,7 +66,7 @@ class TrashOperator:
             time.sleep(0 if is_final else self._random.uniform(0, MAX_COMMAND_PAUSE_S))
         deadline = min(deadline, self._recorder.get_time() + RECOVERY_TIMEOUT_S * (4 if is_final else 1))
         while self._recorder.get_time() < deadline:
-            if poll_source_states(self._fleet, [film_id]) and self._read_file(film_id):
+            if poll_source_states(self._fleet, [film_id]) and read_file(self._fleet, film_id):
                 return True
         return False
 
@@ -77,14 +77,3 @@ class TrashOperator:
             if self._fleet.call_api(method, url, kind=command, film=film_id)["status"] not in (0, 503):
                 return
             time.sleep(RETRY_DELAY_S)
-
-    def _read_file(self, film_id: str) -> bool:
-        url = f"{self._random.choice(self._fleet.host_urls)}/v1/viewings"
-        opening = self._fleet.call_api(
-            "POST", url, {"film_id": film_id, "original": True}, kind="open_link", film=film_id
-        )
-        if opening["status"] != 200:
-            return False
-        file_url = opening["reply"]["file_url"]
-        read = self._fleet.transport.send_request("GET", file_url, timeout_s=READ_TIMEOUT_S, kind="file", film=film_id)
-        return bool(read["status"] == 200)

@@ -165,12 +165,14 @@ class Viewer:
                 time.sleep(POLL_INTERVAL_S)
                 continue
             is_awaited = index <= target_index and viewing.playhead["state"] == "waiting"
-            labels: Json = {"purpose": "playback", "is_awaited": is_awaited}
+            labels: Json = {"purpose": "playback", "is_awaited": is_awaited, "accepts_stream": random.random() < 0.5}
             if viewing.request_segment(base_url, rendition, index, generation, **labels)["status"] == 200:
                 if index >= target_index:
                     self._served = (viewing, generation)
                     for track in viewing.film.audio_renditions + viewing.film.subtitle_renditions:
-                        viewing.request_segment(base_url, track, index, generation, purpose="track")
+                        viewing.request_segment(
+                            base_url, track, index, generation, purpose="track", accepts_stream=labels["accepts_stream"]
+                        )
                 index += 1
             elif viewing.playhead["generation"] == generation:
                 time.sleep(RETRY_DELAY_S)

@@ -106,6 +106,7 @@ class Viewing:
         self, base_url: str, rendition: str, index: int, generation: int, method: str = "GET", **options: Any
     ) -> Json:
         url = f"{base_url}/{rendition}/{index}.m4s?generation={generation}"
+        url += "&stream=true" if options.get("accepts_stream") else ""
         return self.send_request(
             method, url, kind="segment", rendition=rendition, index=index, generation=generation, **options
         )

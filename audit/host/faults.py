@@ -19,11 +19,14 @@ from audit.host.process import (
 )
 
 # A host has one process fault and one environment fault at a time.
-PROCESS_FAULTS = ("kill", "terminate", "pause", "empty_disk", "old_disk")
+OUTAGE_FAULTS = ("kill", "terminate", "pause", "empty_disk", "old_disk")
+PROCESS_FAULTS = (*OUTAGE_FAULTS, "slow_cpu", "retire")
 ENVIRONMENT_FAULTS = ("kill_workers", "pause_workers", "damage_files", "full_disk", "clock_jump")
 # These affect every program on the machine.
 MACHINE_WIDE_FAULTS = ("full_disk", "clock_jump")
 CLOCK_JUMPS_S = (-3600, -90, -5, 5, 90, 3600)
+SLOW_PERIOD_S = 0.1
+SLOW_RUN_FRACTION = 0.05
 DAMAGED_FILE_COUNT = 5
 RECENT_FILE_COUNT = 100
 
@@ -41,7 +44,7 @@ class FaultInjector:
     def inject_fault(self, kind: str, duration_s: float, is_aimed: bool = False) -> None:
         with self.record_fault(kind, is_aimed):
             self._begin_fault(kind)
-            time.sleep(duration_s)
+            (self._limit_cpu if kind == "slow_cpu" else time.sleep)(duration_s)
             self.end_fault(kind)
 
     @contextmanager
@@ -87,6 +90,14 @@ class FaultInjector:
             with suppress(shutil.Error):
                 ignore = shutil.ignore_patterns("*.tmp")
                 shutil.copytree(self._host.data_directory, self._snapshot_directory, False, ignore, os.link)
+
+    def _limit_cpu(self, duration_s: float) -> None:
+        deadline = self._recorder.get_time() + duration_s
+        while self._recorder.get_time() < deadline:
+            self._host.signal_all_processes(signal.SIGSTOP)
+            time.sleep(SLOW_PERIOD_S * (1 - SLOW_RUN_FRACTION))
+            self._host.signal_all_processes(signal.SIGCONT)
+            time.sleep(SLOW_PERIOD_S * SLOW_RUN_FRACTION)
 
     def _replace_disk(self, use_snapshot: bool) -> None:
         shutil.rmtree(self._host.data_directory)

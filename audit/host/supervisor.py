@@ -6,10 +6,11 @@ import re
 import shutil
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass
-from http.client import HTTPConnection
+from http.client import HTTPConnection, HTTPException
 from itertools import cycle
 from pathlib import Path
 from typing import NamedTuple
@@ -17,16 +18,21 @@ from typing import NamedTuple
 from audit.host.faults import ENVIRONMENT_FAULTS, MACHINE_WIDE_FAULTS, PROCESS_FAULTS, FaultInjector
 from audit.host.process import HostProcess
 from audit.records import FORMAT_VERSION, Json, read_records
-from audit.schedule import Phase
+from audit.schedule import SITE_OUTAGE_S, Phase
 
 # From below the failure detector's second to above etcd's lease.
 FAULT_DURATIONS_S = (0.2, 0.7, 1.5, 3, 6, 12)
+RETIREMENT_POLL_INTERVAL_S = 0.25
+# A slow host is detected, and a retiring one is emptied, only after some seconds.
+LONG_FAULTS = ("slow_cpu", "retire")
+LONG_DURATIONS_S = (6, 15, 25)
 
 
 @dataclass(frozen=True)
 class SupervisorOptions:
     encoder_budget: int
     idle_delay_s: int
+    site: int | None
     fault_kinds: list[str]
     mean_fault_interval_s: float
     token: str
@@ -70,6 +76,7 @@ class Supervisor:
             address=self._host.address,
             encoder_budget=self._options.encoder_budget,
             idle_delay_s=self._options.idle_delay_s,
+            site=self._options.site,
             processor=describe_processor(),
         )
         self._end_interrupted_faults(previous_records)
@@ -84,6 +91,8 @@ class Supervisor:
                 for phase in phases:
                     if phase.name == "faults":
                         self._run_fault_phase(phase, pool)
+                    elif phase.name == "sites":
+                        self._run_site_phase(phase)
                     elif phase.name == "upgrade" and self._host.command != self._command:
                         self._upgrade_host(phase)
                     elif phase.name == "restart":
@@ -112,6 +121,16 @@ class Supervisor:
         self._inject_faults(self._plan_faults(phase, PROCESS_FAULTS, phase.list_storm_times()))
         environment_task.result()
 
+    def _run_site_phase(self, phase: Phase) -> None:
+        outages = phase.list_site_outages(self._options.seed)
+        self._inject_faults(
+            [
+                PlannedFault(start, start + SITE_OUTAGE_S, kind, None)
+                for start, site, kind in outages
+                if site == self._options.site
+            ]
+        )
+
     def _plan_faults(self, phase: Phase, group: tuple[str, ...], storm_times: list[float]) -> list[PlannedFault]:
         kinds = [kind for kind in group if kind in self._options.fault_kinds]
         self._random.shuffle(kinds)
@@ -121,7 +140,15 @@ class Supervisor:
         ]
         targets += [(time + self._random.uniform(0, 0.8), index) for index, time in enumerate(storm_times)]
         return [
-            PlannedFault(start, min(start + self._random.choice(FAULT_DURATIONS_S), phase.end), kind, film_index)
+            PlannedFault(
+                start,
+                min(
+                    start + self._random.choice(LONG_DURATIONS_S if kind in LONG_FAULTS else FAULT_DURATIONS_S),
+                    phase.end,
+                ),
+                kind,
+                film_index,
+            )
             for (start, film_index), kind in zip(targets, cycle(kinds))
         ]
 
@@ -129,8 +156,21 @@ class Supervisor:
         for start, end, kind, film_index in sorted(faults):
             self._recorder.sleep_until(start)
             duration_s = end - self._recorder.get_time()
-            if duration_s > 0 and (film_index is None or self._is_film_owner(film_index)):
-                self._injector.inject_fault(kind, duration_s, is_aimed=film_index is not None)
+            if duration_s <= 0 or not (film_index is None or self._is_film_owner(film_index)):
+                continue
+            if kind == "retire":
+                kind, duration_s = "empty_disk" if self._retire_host(end) else "terminate", 0
+            self._injector.inject_fault(kind, duration_s, is_aimed=film_index is not None)
+
+    def _retire_host(self, deadline: float) -> bool:
+        """Return whether the host can be switched off. Only a restart ends the retirement."""
+        with self._injector.record_fault("retire"):
+            while self._recorder.get_time() < deadline:
+                if self._fetch_json(f"/v1/hosts/{self._host.address}/retire", "POST").get("is_complete"):
+                    self._recorder.write_record("retired")
+                    return True
+                time.sleep(RETIREMENT_POLL_INTERVAL_S)
+        return False
 
     def _is_film_owner(self, film_index: int) -> bool:
         if not (films := self._fetch_json("/v1/films").get("films")):
@@ -138,12 +178,12 @@ class Supervisor:
         film_id = films[film_index % len(films)]["film_id"]
         return self._fetch_json(f"/v1/films/{film_id}/activity").get("owner") == self._host.address
 
-    def _fetch_json(self, path: str) -> Json:
+    def _fetch_json(self, path: str, method: str = "GET") -> Json:
         try:
             with closing(HTTPConnection(self._host.address, timeout=1)) as connection:
-                connection.request("GET", path, headers={"Authorization": f"Bearer {self._options.token}"})
+                connection.request(method, path, headers={"Authorization": f"Bearer {self._options.token}"})
                 return dict(json.load(connection.getresponse()))
-        except OSError:
+        except (OSError, HTTPException):
             return {}
 
     def _upgrade_host(self, phase: Phase) -> None:

@@ -9,6 +9,8 @@ from audit.records import Recorder
 
 SAMPLE_INTERVAL_S = 0.02
 MAX_RECORD_INTERVAL_S = 0.25
+# A process that has not become a worker by this age is not read again.
+MAX_EXEC_DELAY_S = 2
 
 
 def read_process_status(pid: int) -> tuple[str, int]:
@@ -28,6 +30,8 @@ class WorkerRecorder:
         self._recorder = recorder
         self._log_path = log_path
         self._parent_pids: dict[int, int] = {}
+        # When each process of the machine was first listed.
+        self._first_times: dict[str, float] = {}
         self._remux_pids: set[int] = set()
         self.worker_pids: list[int] = []
 
@@ -51,7 +55,9 @@ class WorkerRecorder:
 
     def list_workers(self) -> list[int]:
         """Workers are found first and confirmed afterwards, so all that are returned existed at the same instant."""
-        for pid in (int(name) for name in os.listdir("/proc") if name.isdigit()):
+        now = self._recorder.get_time()
+        self._first_times = {name: self._first_times.get(name, now) for name in os.listdir("/proc") if name.isdigit()}
+        for pid in (int(name) for name, time in self._first_times.items() if now < time + MAX_EXEC_DELAY_S):
             with suppress(OSError), open(f"/proc/{pid}/cmdline", "rb", buffering=0) as command_line:
                 if (role := command_line.read(4096).split(b"\0")[1:2]) in ([b"encode"], [b"remux"]):
                     _, parent_pid = read_process_status(pid)

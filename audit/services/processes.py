@@ -1,5 +1,6 @@
 """Child processes that end with an ExitStack, or with this process."""
 
+import random
 import socket
 import subprocess
 from collections.abc import Sequence
@@ -10,6 +11,12 @@ from pathlib import Path
 def find_free_port(address: str) -> int:
     with socket.create_server((address, 0)) as probe:
         return int(probe.getsockname()[1])
+
+
+def find_free_address() -> str:
+    """Return "ip:port" on a random loopback address, so that no other program takes the port while it is unbound."""
+    address = f"127.254.{random.randrange(255)}.{random.randrange(1, 255)}"
+    return f"{address}:{find_free_port(address)}"
 
 
 def start_process(stack: ExitStack, command: Sequence[str | Path], log_path: Path) -> subprocess.Popen[bytes]:

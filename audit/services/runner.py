@@ -12,7 +12,7 @@ from functools import partial
 from pathlib import Path
 from urllib.request import Request, urlopen
 
-from audit.records import FORMAT_VERSION, Recorder
+from audit.records import FORMAT_VERSION, Recorder, compute_digest
 from audit.schedule import Phase, list_phases_after_upgrade
 from audit.services.processes import find_free_port, start_process
 from audit.services.real_swarm import start_real_swarm
@@ -61,7 +61,10 @@ def run_services(recorder: Recorder, options: ServiceOptions, phases: list[Phase
                 )
             else:
                 torrents[film] = start_simulated_swarm(swarm_stack, film, directory / film.name, options)
-        films = [{"name": film.name, "film": add_film(options, torrent)} for film, torrent in torrents.items()]
+        films = [
+            {"name": film.name, "film": add_film(options, torrent), "file_digest": compute_digest(film.read_bytes())}
+            for film, torrent in torrents.items()
+        ]
         recorder.write_record("films", watched=films[:-1], archived=films[-1])
         pool = stack.enter_context(ThreadPoolExecutor())
         supplies = [

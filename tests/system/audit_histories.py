@@ -30,6 +30,11 @@ class ReferencesByProfile(dict):
         return describe_content(CONTENT if key[0] == "current" else EARLIER_CONTENT)
 
 
+class PrefixDigests(dict):
+    def __missing__(self, key):
+        return compute_digest(CONTENT[: key.size])
+
+
 def make_record(record_type, time, **fields):
     return {"type": record_type, "time": time, **SEGMENT, **fields}
 
@@ -54,9 +59,14 @@ def make_begin(time, **fields):
 
 def make_clean_records():
     return [
-        make_record("client", 0, phases=[["quiet", 10, 60]]),
-        make_record("films", 0, watched=[{"film": "film"}], archived={"film": "archived"}),
-        *(make_record("host", 0, host=host, encoder_budget=3, idle_delay_s=10) for host in "abc"),
+        make_record("client", 0, phases=[["quiet", 10, 60]], max_stream_count=2),
+        make_record(
+            "films",
+            0,
+            watched=[{"film": "film", "file_digest": DIGEST}],
+            archived={"film": "archived", "file_digest": DIGEST},
+        ),
+        *(make_record("host", 0, host=host, encoder_budget=3, idle_delay_s=10, site=None) for host in "abc"),
         make_record("sample", 1, workers=[1, 2, 3], remux_workers=[4, 5, 6, 7]),
         make_request(1, kind="open", body={"rendition": "360p"}, reply=OPEN_REPLY),
         make_statement(2),
@@ -76,11 +86,18 @@ def make_clean_records():
     ]
 
 
-def list_failed_checks(planted_records):
+def make_history(planted_records):
     history = History()
     for record in make_clean_records() + planted_records:
         history.add_record(record)
-    expectations = Expectations(ReferencesByProfile(), defaultdict(lambda: DIGEST), {"film": len(CONTENT)})
+    return history
+
+
+def list_failed_checks(planted_records):
+    history = make_history(planted_records)
+    expectations = Expectations(
+        ReferencesByProfile(), defaultdict(lambda: DIGEST), {"film": len(CONTENT)}, PrefixDigests()
+    )
     violations = find_violations(history, Causes(history), expectations)
     return sorted({violation.check for violation in violations})
 
