@@ -22,7 +22,7 @@ def list_judged_probes(history: History) -> list[Json]:
         and ("film" not in request or is_reported_whole(reports.get(request["film"], []), request["start"]))
         and (faults := history.list_faults(request["start"], request["time"]))
         and all(
-            fault["host"] != request["host"] and fault["start"] + DETECTION_S < request["start"] for fault in faults
+            fault.get("host") != request["host"] and fault["start"] + DETECTION_S < request["start"] for fault in faults
         )
     ]
 

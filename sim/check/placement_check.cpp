@@ -19,6 +19,10 @@ constexpr std::size_t max_context_switches_per_minute = 6;
 constexpr double idle_encoder_s = 10;
 /// A run that a host still holds has a job at least this often, because it stays at most 80 s ahead of its playhead.
 constexpr double max_job_interval_s = 90;
+/// A job is late after 1 s at the earliest. The owner logs a dispatch a moment after it has made it.
+constexpr double min_hedge_delay_s = 0.9;
+/// From a save until the owner knows of it.
+constexpr double save_report_delay_s = 1;
 
 /// Events are judged this much later, because the record of a cause can follow that of its effect: a worker abandons
 /// a segment before it begins the one that displaces it, and the clocks of a split run differ.
@@ -73,6 +77,9 @@ class PlacementCheck : public Observer {
       runs_.record_throttling_end(event);
     } else if (event.name == "segment_saved") {
       loss_discovery_times_.erase(event.get_segment());
+      if (event.is_transcoding() && event.fields.value("origin", "") == "encoded") {
+        save_times_[event.get_segment()] = event.time;
+      }
       // A job of an idle run saves several renditions.
       if (idle_.has_runs()) {
         runs_.record_saved(event.get_segment());
@@ -234,10 +241,18 @@ class PlacementCheck : public Observer {
     assigned_hosts_[event.get("run_id")] = context.faults.find_host_index(event.fields.value("host", ""));
   }
 
-  /// Returns whether `change` is the first move of its run for a segment that a viewer waits for.
+  /// Returns whether `change` is the first move of its run for an unsaved segment that a viewer waits for, and
+  /// that the run's host has had time for.
   bool attribute_hedge(const Event& change) {
     if (!change.fields.contains("late_index") || change.get("action") != "moved" ||
         !hedges_.emplace(change.get("run_id"), change.get<SegmentIndex>("late_index")).second) {
+      return false;
+    }
+    const auto dispatch = dispatch_times_.find(change.get("run_id"));
+    const double dispatch_time = dispatch == dispatch_times_.end() ? -infinite_time : dispatch->second;
+    const auto save = save_times_.find({change.get_track(), change.get<SegmentIndex>("late_index")});
+    if (change.time < dispatch_time + min_hedge_delay_s || (save != save_times_.end() && dispatch_time < save->second &&
+                                                            save->second < change.time - save_report_delay_s)) {
       return false;
     }
     // The former host may discard its job.
@@ -346,6 +361,8 @@ class PlacementCheck : public Observer {
   std::map<SegmentKey, double> loss_discovery_times_;
   /// The time of each rendition's latest change for a fault or a hedge.
   std::map<TrackKey, double> fault_change_times_;
+  /// When an encoder's host last saved each segment.
+  std::map<SegmentKey, double> save_times_;
   /// The run id and the segment of each hedge.
   std::set<std::pair<std::string, SegmentIndex>> hedges_;
   /// By run id.

@@ -14,7 +14,7 @@ def make_audit_command(*arguments):
     return [sys.executable, "-m", "audit", *map(str, arguments)]
 
 
-def test_promises_hold_under_load_and_faults(environment, monkeypatch, tmp_path):
+def test_promises_hold_under_load_and_faults(monkeypatch, tmp_path):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
     directory, bin_directory, films = tmp_path / "run", get_binary("playhead").parent, tmp_path / "films"
     run_command(*make_audit_command("films", films, "--bin-dir", bin_directory, "--duration-s", 120, "--height", 480))

@@ -39,6 +39,10 @@ def make_moves(*times, cause="statement", **fields):
     return [make_change(time, action="moved", cause=cause, **fields) for time in times]
 
 
+def make_hedge(*records):
+    return make_throttling(*make_moves(103, late_index=7), *records)
+
+
 @pytest.mark.parametrize(
     "check, planted_records",
     [
@@ -60,7 +64,9 @@ def make_moves(*times, cause="statement", **fields):
         ("change_without_cause", make_throttling(*make_moves(103, cause="fault"), run_id="run-1")),
         ("change_without_cause", make_throttling(*make_moves(103, 105), run_id="run-1")),
         ("change_without_cause", make_moves(103, late_index=5)),
-        ("change_without_cause", make_throttling(*make_moves(103, 105, late_index=5))),
+        ("change_without_cause", make_hedge(make_record("run_dispatched", 102.5, run_id="run-1"))),
+        ("change_without_cause", make_hedge(make_record("segment_saved", 101, index=7, host="b"))),
+        ("change_without_cause", make_throttling(*make_moves(103, 105, late_index=7))),
     ],
 )
 def test_planted_violation_is_found(check, planted_records):
@@ -78,7 +84,8 @@ def test_planted_violation_is_found(check, planted_records):
         ),
         make_throttling(make_part_change(103), make_part_change(104, "next", "created")),
         make_throttling(*make_moves(103, 105), make_record("run_throttled", 104, run_id="run-1"), run_id="run-1"),
-        make_throttling(*make_moves(103, late_index=5), *make_moves(105, late_index=6)),
+        make_hedge(make_record("run_dispatched", 102, run_id="run-1"), *make_moves(105, late_index=8)),
+        make_hedge(make_record("segment_saved", 102.5, index=7, host="b")),
     ],
 )
 def test_permitted_behaviour_is_no_violation(planted_records):

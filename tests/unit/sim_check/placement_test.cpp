@@ -576,6 +576,21 @@ TEST_F(HedgeTest, NeedsAWaitingViewerAndHappensOnceForASegment) {
   expect_violation("the logged cause did not occur");
 }
 
+TEST_F(HedgeTest, LeavesTheRunsHostASecond) {
+  add_statement(15, {{"state", "waiting"}});
+  add_event(19, "run_dispatched", {{"run_id", "a"}, {"host", "host-0"}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+  add_event(19.5, "run_dispatched", {{"run_id", "a"}, {"host", "host-0"}});
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(HedgeTest, NeedsAnUnsavedSegment) {
+  add_statement(15, {{"state", "waiting"}});
+  save_segment(18, 1);
+  add_segments(end_time, "store_contents", 2);
+  expect_violation("the logged cause did not occur");
+}
+
 TEST_F(HedgeTest, PermitsOneFurtherCopyOfTheSegment) {
   add_statement(15, {{"state", "waiting"}});
   add_worker_event(15.1, "segment_begun", 1);
