@@ -36,3 +36,22 @@ The cursor is on the serving host. When a load balancer changes hosts, one entry
 
 A new init segment in front of each fragment would suit browsers, but libavformat skips a second `moov`. The SPS and PPS in band work with
 the old one: FFmpeg decodes 360p spans to the same frames after the init segment of 480p. Other decoders were not tried with a changed SPS.
+
+## The remaining 410s
+
+| Case | What reaches it | Decision |
+|---|---|---|
+| The channel count | The scan finds that copied AC-3 goes from stereo to 5.1 | It continues. The frames are the same as before the move, and state their channels |
+| The frame rate | fd916d25 rounded 100/7 frames per second to 14.29, and so had a timescale of 91,456 instead of 51,200 | The successor's id carries the old timescale, and fragments and init segments are converted to it |
+| The codec | A release that can no longer copy a track | It stays. No decoder takes another codec in mid-stream, and adaptive players leave a variant at a 410 |
+| A lost index | Both replicas' disks; eviction needs indexes in over half of a cache | Today's profile indexes the film again, without corrections if the link had none |
+| A host of fd916d25 | Its own code decides on the move, and refuses the link | It stays |
+
+The timescale is in the id and not in the segment's name, because a player that switches variants after the move loads a new init segment,
+and must not mix the two. After an upgrade from fd916d25, such a film had all 572 frames in `360p` and in `source`, 69.98 to 70.00 ms apart.
+
+An upgraded host could refuse to index a film for a host of fd916d25. That host asks only when its encoders are all busy, so the refusal would
+stall every viewer of its films to spare the links on one host.
+
+The test of a lost index found another bug. If the index was lost before the move, the link got `over_capacity` until the film had moved, and FFmpeg would have skipped those
+segments. The request is now held.

@@ -177,7 +177,7 @@ struct Edge::Parts {
   LinkObserver link_observer{host.loop, link_homes, progress};
   FileApi file_api{host.loop,   host.catalogue, host.indexes, host.options.hold_timeout,
                    viewing_api, file_links,     link_observer};
-  LinkUpgrader link_upgrader{host.loop, host.membership, host.catalogue, host.segments, host.indexes, host.secrets};
+  LinkUpgrader link_upgrader{host.rpc, host.membership, host.catalogue, host.segments, host.indexes, host.secrets};
   AccessApi access_api{host.secrets, host.revocations, viewing_api};
   FilmApiContext film_context{host.loop,      host.rpc,      host.membership,
                               host.catalogue, host.segments, host.library,

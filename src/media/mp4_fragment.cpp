@@ -1,6 +1,7 @@
 #include "media/mp4_fragment.hpp"
 
 #include <bit>
+#include <cmath>
 #include <functional>
 
 #include "core/byte_order.hpp"
@@ -51,6 +52,11 @@ std::string encode_run(const TrackRun& run, const RunEntry& defaults, std::size_
 
 bool begins_with_fragment(std::string_view bytes) {
   return bytes.size() >= first_run_offset && bytes.substr(4, 4) == "moof";
+}
+
+std::int64_t parse_decoding_time(std::string_view fragment) {
+  return static_cast<std::int64_t>(std::uint64_t{parse_integer<4>(fragment, decoding_time_offset)} << 32 |
+                                   parse_integer<4>(fragment, decoding_time_offset + 4));
 }
 
 /// Replaces `field` by `edit` of its value, in each entry of the first fragment's runs that has it.
@@ -175,6 +181,31 @@ std::string prepend_to_first_sample(std::string_view bytes, std::string_view dat
   return result.insert(data_offset, data);
 }
 
+std::string convert_timescale(std::string_view bytes, int timescale, int new_timescale) {
+  const auto convert_time = [&](std::int64_t time) {
+    return static_cast<std::uint64_t>(std::llround(static_cast<double>(time) * new_timescale / timescale));
+  };
+  const auto convert_field = [&](std::uint32_t field) { return convert_time(static_cast<std::int32_t>(field)); };
+  std::string result;
+  while (bytes.size() >= box_header_size) {
+    std::string box(bytes.substr(0, std::max<std::size_t>(parse_integer<4>(bytes), box_header_size)));
+    bytes.remove_prefix(box.size());
+    if (begins_with_fragment(box)) {
+      box.replace(default_duration_offset, 4,
+                  encode_integer<4>(convert_field(parse_integer<4>(box, default_duration_offset))));
+      box.replace(decoding_time_offset, 8, encode_integer<8>(convert_time(parse_decoding_time(box))));
+      edit_run_entries(box, duration_field, convert_field);
+      edit_run_entries(box, composition_offset_field, convert_field);
+    } else if (const std::size_t offset = box.find("mdhd"); box.substr(4, 4) == "moov" && offset < box.size() - 4) {
+      // ISO/IEC 14496-12, section 8.4.2: the timescale follows the version, the flags and two times.
+      const std::size_t timescale_offset = offset + (box[offset + 4] == 0 ? 16 : 24);
+      box.replace(std::min(timescale_offset, box.size()), 4, encode_integer<4>(new_timescale));
+    }
+    result += box;
+  }
+  return result.append(bytes);
+}
+
 void set_decoding_times(std::string& bytes, std::int64_t decoding_time) {
   if (begins_with_fragment(bytes)) {
     bytes.replace(default_duration_offset, 4, encode_integer<4>(0));
@@ -185,9 +216,7 @@ void set_decoding_times(std::string& bytes, std::int64_t decoding_time) {
 
 void delay_decoding_times(std::string& bytes, std::int32_t delay) {
   if (begins_with_fragment(bytes)) {
-    const std::uint64_t decoding_time = std::uint64_t{parse_integer<4>(bytes, decoding_time_offset)} << 32 |
-                                        parse_integer<4>(bytes, decoding_time_offset + 4);
-    bytes.replace(decoding_time_offset, 8, encode_integer<8>(decoding_time + delay));
+    bytes.replace(decoding_time_offset, 8, encode_integer<8>(parse_decoding_time(bytes) + delay));
     edit_run_entries(bytes, composition_offset_field, [delay](std::uint32_t offset) { return offset - delay; });
   }
 }

@@ -53,6 +53,10 @@ std::string extract_parameter_sets(std::string_view init_segment);
 /// encode_fragment_header(). Any other input is valid too.
 std::string prepend_to_first_sample(std::string_view bytes, std::string_view data);
 
+/// Returns an init segment, or fragments with headers from encode_fragment_header(), with their times rounded to
+/// `new_timescale`. Any other input is valid too.
+std::string convert_timescale(std::string_view bytes, int timescale, int new_timescale);
+
 /// Gives every sample of the first fragment in `bytes`, whose header encode_fragment_header() has written, the
 /// `decoding_time` and no duration. Any other input is valid too.
 void set_decoding_times(std::string& bytes, std::int64_t decoding_time);

@@ -158,6 +158,11 @@ def test_paused_link_plays_every_frame_after_a_correction_that_changes_the_timel
         return [line.split(",")[5] for line in output.decode().splitlines() if line.startswith("0,")]
 
     assert decode_playlist("source", playlists["source"]) == source_frames
+    # The index from before the correction is made again if it has been lost.
+    host.stop()
+    shutil.rmtree(host.data_directory / "segments")
+    host.start()
+    assert decode_playlist("source", playlists["source"]) == source_frames
     for rendition in ("360p", "audio-0"):
         corrected = send_request("GET", urls[rendition])
         assert corrected.text != playlists[rendition]

@@ -264,14 +264,22 @@ def test_plain_link_from_before_an_upgrade_leads_to_the_new_profile(host, film_i
     assert redirected.url.startswith(urljoin(playlist.url, RENDITION)) and redirected.content == segment.content
 
 
-@pytest.mark.parametrize("user_agent", ["Mozilla/5.0", "AppleCoreMedia/1.0.0.22A3354"])
-def test_playing_link_continues_when_its_unsaved_segment_moves_the_film(host, film_id, synthetic_film, user_agent):
+@pytest.mark.parametrize(
+    ("user_agent", "loses_index"),
+    [("Mozilla/5.0", False), ("AppleCoreMedia/1.0.0.22A3354", False), ("Mozilla/5.0", True)],
+)
+def test_playing_link_continues_when_its_unsaved_segment_moves_the_film(
+    host, film_id, synthetic_film, user_agent, loses_index
+):
     body = {"film_id": film_id, "rendition": RENDITION, "plain": True}
     link = host.call_api("POST", "/v1/viewings", "viewer", json=body)["playlist_url"]
     first_url, unsaved_url = (urljoin(link, f"{RENDITION}/{index}.m4s") for index in (0, 100))
     assert send_request("GET", first_url).content == synthetic_film.compute_reference(RENDITION, 0)
     host.config |= NEW_PROFILE
-    host.restart()
+    host.stop()
+    if loses_index:
+        shutil.rmtree(host.data_directory / "segments")
+    host.start()
 
     def fetch_segment(url):
         response = send_request("GET", url, headers={"User-Agent": user_agent})

@@ -30,18 +30,27 @@ std::optional<RenditionId> translate_rendition(const FilmInfo& previous, const F
   const Rendition& track = previous.get_rendition(rendition);
   const Rendition* successor = current.find_rendition(rendition);
   if (track.kind != RenditionKind::video) {
-    const bool has_same_format =
-        successor != nullptr && std::tie(successor->kind, successor->codecs, successor->channel_count) ==
-                                    std::tie(track.kind, track.codecs, track.channel_count);
-    return has_same_format ? std::optional(rendition) : std::nullopt;
+    const auto is_decodable = [&track](const Rendition& other) {
+      // Each frame of AC-3 and E-AC-3 states its channels, whereas AAC has them in the init segment.
+      return other.kind == track.kind && other.codecs == track.codecs &&
+             (other.channel_count == track.channel_count || !track.codecs.starts_with("mp4a"));
+    };
+    return successor != nullptr && is_decodable(*successor) ? std::optional(rendition) : std::nullopt;
   }
   const Rendition& video = successor != nullptr ? *successor : current.renditions.front();
   constexpr std::size_t codec_name_size = 3;
-  if (!video.codecs.starts_with(track.codecs.substr(0, codec_name_size)) ||
-      get_video_timescale(previous.timeline) != get_video_timescale(current.timeline)) {
+  if (!video.codecs.starts_with(track.codecs.substr(0, codec_name_size))) {
     return std::nullopt;
   }
   return successor != nullptr ? rendition : video.id;
+}
+
+Bytes apply_link_timescale(const ViewingClaims& claims, const FilmInfo& info, const RenditionId& rendition,
+                           Bytes bytes) {
+  if (claims.video_timescale == 0 || info.get_rendition(rendition).kind != RenditionKind::video) {
+    return bytes;
+  }
+  return Bytes(convert_timescale(bytes.view(), get_video_timescale(info.timeline), claims.video_timescale));
 }
 
 std::string translate_segment_path(const FilmInfo& previous, const Timeline& current, const RenditionId& rendition,

@@ -3,6 +3,8 @@
 #include <optional>
 #include <string>
 
+#include "core/bytes.hpp"
+#include "edge/viewing/viewing_id.hpp"
 #include "media/film_info.hpp"
 
 namespace playhead {
@@ -14,6 +16,10 @@ namespace playhead {
 /// ErrorCode::not_found if `previous` lacks `rendition`.
 std::optional<RenditionId> translate_rendition(const FilmInfo& previous, const FilmInfo& current,
                                                const RenditionId& rendition);
+
+/// Returns `bytes`, an init segment or fragments of `rendition`, in ViewingClaims::video_timescale if that applies.
+Bytes apply_link_timescale(const ViewingClaims& claims, const FilmInfo& info, const RenditionId& rendition,
+                           Bytes bytes);
 
 /// The ends of a track's latest translated entry.
 struct TranslationCursor {

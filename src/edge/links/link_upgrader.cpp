@@ -4,7 +4,9 @@
 #include "edge/admin/film_api.hpp"
 #include "edge/links/stock_players.hpp"
 #include "edge/viewing/media_api.hpp"
+#include "indexing/move_indexer.hpp"
 #include "media/link_variants.hpp"
+#include "media/mp4_fragment.hpp"
 #include "planner/original_file.hpp"
 
 namespace playhead {
@@ -16,6 +18,9 @@ constexpr Duration index_timeout = 4s;
 bool has_playlists(const ViewingClaims& claims) {
   return claims.is_link() && claims.plain_rendition != original_rendition;
 }
+
+/// See FilmRecord::get_track_profile().
+bool has_index_corrections(const ProfileId& profile) { return profile.value.find('~') != std::string::npos; }
 
 std::string get_last_name(const ApiRequest& request) {
   const std::string_view target = request.http.target;
@@ -64,19 +69,25 @@ Task<HttpResponse> LinkUpgrader::redirect_to_successor(const ApiRequest& request
   if (get_source_tag(claims.profile) != get_source_tag(id.claims.profile)) {
     throw make_profile_change_error();
   }
-  const std::string successor = sign_viewing_id(secrets_, claims).text;
-  std::string location = fmt::format("../{}/{}", successor, get_last_name(request));
-  if (request.path_parameters.contains("rendition")) {
-    location = fmt::format("../../{}/{}", successor, co_await translate_track_path(request, film));
+  if (!request.path_parameters.contains("rendition")) {
+    claims.video_timescale = 0;
+    co_return make_temporary_redirect(
+        fmt::format("../{}/{}", sign_viewing_id(secrets_, claims).text, get_last_name(request)));
   }
-  co_return HttpResponse{307, {{"Location", location}, {"Cache-Control", "no-store"}}};
+  const auto previous = co_await load_previous_info(id.claims.profile, film, request.disconnected);
+  if (const int timescale = get_video_timescale(previous->timeline);
+      claims.video_timescale == 0 && timescale != get_video_timescale(film->info.timeline)) {
+    claims.video_timescale = timescale;
+  }
+  const std::string path = co_await translate_track_path(request, previous, film);
+  co_return make_temporary_redirect(fmt::format("../../{}/{}", sign_viewing_id(secrets_, claims).text, path));
 }
 
 Task<std::string> LinkUpgrader::translate_track_path(const ApiRequest& request,
+                                                     std::shared_ptr<const FilmInfo> previous,
                                                      std::shared_ptr<const FilmRecord> film) {
   const ViewingClaims& claims = request.viewing.value().claims;
   const RenditionId rendition(request.path_parameters.at("rendition"));
-  const std::shared_ptr<const FilmInfo> previous = co_await load_previous_info(claims, request.disconnected);
   const std::optional<RenditionId> successor = translate_rendition(*previous, film->info, rendition);
   const auto segment = request.path_parameters.find("segment");
   if (!successor) {
@@ -101,20 +112,40 @@ Task<std::string> LinkUpgrader::translate_track_path(const ApiRequest& request,
   co_return path;
 }
 
-Task<std::shared_ptr<const FilmInfo>> LinkUpgrader::load_previous_info(ViewingClaims claims, std::stop_token stop) {
-  const SegmentKey key = make_media_index_key(claims.film, claims.profile);
+Task<std::shared_ptr<const FilmInfo>> LinkUpgrader::load_previous_info(ProfileId profile,
+                                                                       std::shared_ptr<const FilmRecord> film,
+                                                                       std::stop_token stop) {
+  const SegmentKey key = make_media_index_key(film->id, profile);
   if (const auto cached = previous_infos_.find(key)) {
     co_return *cached;
   }
+  std::shared_ptr<const MediaIndex> index;
   try {
-    const auto index = co_await indexes_.load_media_index(claims.film, claims.profile, std::move(stop));
-    const auto info = std::make_shared<const FilmInfo>(index->info);
-    previous_infos_.insert(key, info, 1);
-    co_return info;
+    index = co_await indexes_.load_media_index(film->id, profile, stop);
   } catch (const Error& error) {
-    // ErrorCode::not_found means that the index has been evicted.
-    throw error.get_code() == ErrorCode::not_found ? make_profile_change_error() : error;
+    if (error.get_code() != ErrorCode::not_found) {
+      throw;
+    }
   }
+  if (!index) {
+    index = co_await indexes_.load_media_index(film->id, co_await rebuild_index(profile, film, stop), stop);
+  }
+  const auto info = std::make_shared<const FilmInfo>(index->info);
+  previous_infos_.insert(key, info, 1);
+  co_return info;
+}
+
+Task<ProfileId> LinkUpgrader::rebuild_index(ProfileId profile, std::shared_ptr<const FilmRecord> film,
+                                            std::stop_token stop) {
+  if (has_index_corrections(profile) || film->index_corrections.empty()) {
+    co_return film->get_track_profile();
+  }
+  const MoveIndexRequest request{.film = *film, .index_corrections = Json::object().dump()};
+  const auto target = co_await poll_move_target(rpc_, membership_, request, film->profile, index_timeout, stop);
+  if (!target) {
+    throw Error(ErrorCode::hold_timeout, "the link's index is being made again");
+  }
+  co_return target->get_track_profile();
 }
 
 Task<bool> LinkUpgrader::has_same_init_segment(TrackKey previous, TrackKey current) {

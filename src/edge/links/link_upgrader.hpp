@@ -17,9 +17,10 @@ class LinkUpgrader {
  public:
   using Handler = decltype(Route::handler);
 
-  LinkUpgrader(EventLoop& loop, Membership& membership, Catalogue& catalogue, SegmentService& segments,
-               FilmIndexes& indexes, const Secrets& secrets)
-      : loop_(loop),
+  LinkUpgrader(Rpc& rpc, Membership& membership, Catalogue& catalogue, SegmentService& segments, FilmIndexes& indexes,
+               const Secrets& secrets)
+      : loop_(rpc.get_loop()),
+        rpc_(rpc),
         membership_(membership),
         catalogue_(catalogue),
         segments_(segments),
@@ -35,11 +36,17 @@ class LinkUpgrader {
   Task<> move_if_incomplete(std::shared_ptr<const FilmRecord> film, RenditionId rendition, std::stop_token stop);
   Task<HttpResponse> redirect_to_successor(const ApiRequest& request);
   /// Returns what replaces the part of the request's path after the viewing id.
-  Task<std::string> translate_track_path(const ApiRequest& request, std::shared_ptr<const FilmRecord> film);
-  Task<std::shared_ptr<const FilmInfo>> load_previous_info(ViewingClaims claims, std::stop_token stop);
+  Task<std::string> translate_track_path(const ApiRequest& request, std::shared_ptr<const FilmInfo> previous,
+                                         std::shared_ptr<const FilmRecord> film);
+  Task<std::shared_ptr<const FilmInfo>> load_previous_info(ProfileId profile, std::shared_ptr<const FilmRecord> film,
+                                                           std::stop_token stop);
+  /// Returns the track profile of a replacement for the lost index of `profile`: the index of today's encoder profile,
+  /// without the scan's corrections if `profile` had none.
+  Task<ProfileId> rebuild_index(ProfileId profile, std::shared_ptr<const FilmRecord> film, std::stop_token stop);
   Task<bool> has_same_init_segment(TrackKey previous, TrackKey current);
 
   EventLoop& loop_;
+  Rpc& rpc_;
   Membership& membership_;
   Catalogue& catalogue_;
   SegmentService& segments_;

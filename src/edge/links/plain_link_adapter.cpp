@@ -3,6 +3,7 @@
 #include "core/exponential_backoff.hpp"
 #include "edge/api_request.hpp"
 #include "edge/links/gradual_writer.hpp"
+#include "edge/links/link_translation.hpp"
 #include "media/mp4_fragment.hpp"
 #include "media/silent_segment.hpp"
 #include "media/source_segment.hpp"
@@ -19,7 +20,7 @@ bool is_switch_refusal(const Error& error, TimePoint now, TimePoint switch_refus
                                      !error.get_details().value("available_renditions", Json()).empty());
 }
 
-Bytes format_segment(const SegmentRequest& request, const Bytes& stored, const SourceFormat& format) {
+Bytes format_frames(const SegmentRequest& request, const Bytes& stored, const SourceFormat& format) {
   if (!format.parameter_sets.empty()) {
     return Bytes(prepend_to_first_sample(stored.view(), format.parameter_sets));
   }
@@ -37,6 +38,11 @@ Bytes format_segment(const SegmentRequest& request, const Bytes& stored, const S
   }
   const std::string& codecs = info.find_rendition(request.key.track.rendition)->codecs;
   return Bytes(make_hidden_preroll_prefix(info.timeline, codecs, format.hidden.end).append(segment.view()));
+}
+
+Bytes format_segment(const SegmentRequest& request, const Bytes& stored, const SourceFormat& format) {
+  return apply_link_timescale(request.id.claims, request.film->info, request.key.track.rendition,
+                              format_frames(request, stored, format));
 }
 
 Task<Bytes> fetch_if_saved(SegmentService& segments, SegmentKey key) {

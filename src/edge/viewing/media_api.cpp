@@ -3,6 +3,7 @@
 #include "core/exponential_backoff.hpp"
 #include "edge/links/byte_ranges.hpp"
 #include "edge/links/link_playlists.hpp"
+#include "edge/links/link_translation.hpp"
 #include "edge/links/segment_names.hpp"
 #include "edge/links/stock_players.hpp"
 #include "media/dash_manifest.hpp"
@@ -42,10 +43,6 @@ Generation parse_generation(const ApiRequest& request) {
     throw Error(ErrorCode::bad_request, "the query parameter generation is missing");
   }
   return Generation(*generation);
-}
-
-HttpResponse make_temporary_redirect(const std::string& location) {
-  return {307, {{"Location", location}, {"Cache-Control", "no-store"}}};
 }
 
 HttpResponse make_streamed_response(const char* content_type, BodyStream body) {
@@ -99,6 +96,10 @@ HttpResponse redirect_after_error(const ApiRequest& request, const Error& error,
 }
 
 }  // namespace
+
+HttpResponse make_temporary_redirect(const std::string& location) {
+  return {307, {{"Location", location}, {"Cache-Control", "no-store"}}};
+}
 
 HttpResponse make_retry_redirect(const Error& error, const std::string& segment_name) {
   HttpResponse response = refuse_request(error);
@@ -202,7 +203,9 @@ Task<HttpResponse> MediaApi::get_init_segment(const ApiRequest& request) {
   for (ExponentialBackoff backoff(100ms, 1s);; co_await backoff.wait(loop_, request.disconnected)) {
     const auto loaded = start_task(loop_, indexes_.load_init_segment(track, request.disconnected));
     try {
-      co_return make_media_response(request.http, get_content_type(rendition.kind), co_await loaded.get(deadline));
+      const Bytes bytes = co_await loaded.get(deadline);
+      co_return make_media_response(request.http, get_content_type(rendition.kind),
+                                    apply_link_timescale(id.claims, film->info, rendition.id, bytes));
     } catch (const Error& cause) {
       const Error error =
           loaded.is_ready() ? cause : Error(ErrorCode::hold_timeout, "the init segment is being made again");
@@ -249,7 +252,7 @@ Task<HttpResponse> MediaApi::get_segment(const ApiRequest& request) {
 Task<HttpResponse> MediaApi::get_plain_segment(const ApiRequest& request, SegmentRequest segment, RenditionKind kind) {
   const std::string& name = request.path_parameters.at("segment");
   try {
-    segment.film = co_await indexes_.load_timeline(segment.film, segment.deadline, request.disconnected);
+    segment.film = co_await wait_for_timeline(request, segment);
     const Timeline& timeline = segment.film->info.timeline;
     if (kind == RenditionKind::video && name.starts_with(keyframe_name_prefix)) {
       co_return co_await get_keyframe(request, segment);
@@ -309,6 +312,23 @@ Task<HttpResponse> MediaApi::get_plain_segment(const ApiRequest& request, Segmen
   }
 }
 
+Task<std::shared_ptr<const FilmRecord>> MediaApi::wait_for_timeline(const ApiRequest& request,
+                                                                    const SegmentRequest& segment) {
+  ExponentialBackoff backoff(100ms, 400ms);
+  do {
+    try {
+      co_return co_await indexes_.load_timeline(segment.film, segment.deadline, request.disconnected);
+    } catch (const Error& error) {
+      if (error.get_code() != ErrorCode::over_capacity) {
+        throw;
+      }
+    }
+    co_await backoff.wait(loop_, request.disconnected);
+    co_await viewing_api_.resolve_viewing_locally(request);
+  } while (loop_.now() < segment.deadline);
+  throw Error(ErrorCode::hold_timeout, "the film's index is lost, and the film has yet to move to another profile");
+}
+
 Task<std::string> MediaApi::load_parameter_sets(const SegmentRequest& segment, const std::string& name) {
   if (!name.starts_with(span_name_prefix) ||
       !segment.film->info.get_rendition(segment.key.track.rendition).is_transcode()) {
@@ -350,7 +370,8 @@ Task<HttpResponse> MediaApi::get_keyframe(const ApiRequest& request, SegmentRequ
   const std::int64_t duration = std::llround((entry.entry_end_s - entry.entry_start_s) * get_video_timescale(timeline));
   const Bytes bytes = co_await plain_links_.deliver_preview(segment);
   co_return make_media_response(request.http, get_content_type(RenditionKind::video),
-                                Bytes(extract_first_sample(bytes.view(), duration)));
+                                apply_link_timescale(segment.id.claims, segment.film->info, rendition,
+                                                     Bytes(extract_first_sample(bytes.view(), duration))));
 }
 
 Task<HttpResponse> MediaApi::get_subtitle_gap(const ApiRequest& request) {

@@ -9,6 +9,7 @@
 
 namespace playhead {
 
+HttpResponse make_temporary_redirect(const std::string& location);
 /// FFmpeg and the players built on it skip a segment after a 503, but every player follows a redirect.
 HttpResponse make_retry_redirect(const Error& error, const std::string& segment_name);
 /// Returns whether a hold has timed out, or has been ended by a stopping host.
@@ -54,6 +55,9 @@ class MediaApi {
   /// Returns the position of `listing`, or an earlier one if its seek point is known to be no random access point.
   Task<std::int64_t> find_playable_start_ms(const ApiRequest& request, std::shared_ptr<const FilmRecord> film,
                                             PlainListing listing);
+  /// Like load_timeline(). If no host can make a lost index again, it waits for the film's move, and then throws
+  /// make_profile_change_error().
+  Task<std::shared_ptr<const FilmRecord>> wait_for_timeline(const ApiRequest& request, const SegmentRequest& segment);
   /// Returns `film` with its timeline complete.
   Task<std::shared_ptr<const FilmRecord>> load_timeline(const ApiRequest& request,
                                                         std::shared_ptr<const FilmRecord> film) {

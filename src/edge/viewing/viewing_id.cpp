@@ -21,7 +21,7 @@ constexpr const char* profile_change_reason = "profile_changed";
 auto tie_claims(ViewingClaims& claims) {
   return std::tie(claims.nonce, claims.film, claims.profile, claims.hosts, claims.member, claims.plain_rendition,
                   claims.expires_at_s, claims.member_name, claims.token_issued_at_s, claims.inherited_key,
-                  claims.device);
+                  claims.device, claims.video_timescale);
 }
 
 ViewingId make_viewing_id(const std::string& text, ViewingClaims claims) {

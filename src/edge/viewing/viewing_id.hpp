@@ -30,6 +30,8 @@ struct ViewingClaims {
   ViewerKey inherited_key;
   /// See TokenClaims::device.
   std::string device;
+  /// For a successor whose player has init segments with another timescale than the film's, that one; otherwise 0.
+  int video_timescale = 0;
 
   bool is_link() const { return plain_rendition.has_value(); }
 };

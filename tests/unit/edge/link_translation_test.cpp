@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "core/byte_order.hpp"
 #include "edge/viewing/viewing_id.hpp"
+#include "media/mp4_fragment.hpp"
 
 namespace playhead {
 namespace {
@@ -74,6 +76,36 @@ TEST_F(LinkTranslationTest, OnlyARenditionOfTheSameCodecReplacesALostOne) {
   EXPECT_EQ(translate_rendition(previous, current, high), low);
   EXPECT_EQ(translate_rendition(previous, current, source_rendition), std::nullopt);
   EXPECT_EQ(translate_rendition(previous, current, audio), std::nullopt);
+}
+
+TEST_F(LinkTranslationTest, OnlyDolbyAudioContinuesWithOtherChannels) {
+  current.renditions.back().channel_count = 6;
+  EXPECT_EQ(translate_rendition(previous, current, audio), std::nullopt);
+  previous.renditions.back().codecs = current.renditions.back().codecs = "ac-3";
+  EXPECT_EQ(translate_rendition(previous, current, audio), audio);
+}
+
+TEST_F(LinkTranslationTest, VideoContinuesAtAnotherFrameRateInThePlayersTimescale) {
+  current.timeline.frame_rate_numerator = 25;
+  EXPECT_EQ(translate_rendition(previous, current, low), low);
+  ASSERT_EQ(get_video_timescale(current.timeline), 51'200);
+
+  const auto make_segment = [](std::uint32_t tick_count) {
+    const auto offset = static_cast<std::int32_t>(tick_count);
+    const TrackRun run{
+        .entries = {{3 * tick_count, 2, sync_sample_flags, offset}, {tick_count, 2, dependent_sample_flags, -offset}}};
+    return encode_fragment_header(1, -offset, {&run, 1}, 4) + "moof" +
+           encode_fragment_header(2, 10'000'000LL * offset, {&run, 1}, 4) + "mdhd";
+  };
+  const auto make_init_segment = [](int timescale) {
+    return encode_box("moov", encode_box("mdhd", std::string(12, 0) + encode_integer<4>(timescale) + "rest"));
+  };
+  const ViewingClaims claims{.video_timescale = 48'000};
+  EXPECT_EQ(apply_link_timescale(claims, current, low, Bytes(make_segment(512))).view(), make_segment(480));
+  EXPECT_EQ(apply_link_timescale(claims, current, low, Bytes(make_init_segment(51'200))).view(),
+            make_init_segment(48'000));
+  EXPECT_EQ(apply_link_timescale(claims, current, audio, Bytes(make_segment(512))).view(), make_segment(512));
+  EXPECT_EQ(apply_link_timescale({}, current, low, Bytes(make_segment(512))).view(), make_segment(512));
 }
 
 TEST(LinkSuccessorTest, KeepsTheViewerKey) {
