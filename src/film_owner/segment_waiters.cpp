@@ -74,8 +74,10 @@ PollReply SegmentWaiters::find_reply(const SegmentKey& key) const {
 
 void SegmentWaiters::omit_unplanned_companion(const SegmentKey& key) const {
   const Rendition* track = film_.record->info.find_rendition(key.track.rendition);
-  // No video job makes it. While a run fetches its source, it takes no part in ordering the swarm's work.
-  if (track != nullptr && track->is_alternate_audio() && !download_.lacks_source(key.index)) {
+  // No video job makes alternate audio. While a run fetches its source, it takes no part in ordering the swarm's work.
+  // The subtitles of a kept film need not wait for an encoder.
+  if (track != nullptr && ((track->is_alternate_audio() && !download_.lacks_source(key.index)) ||
+                           (track->kind == RenditionKind::subtitles && film_.is_source_unplanned()))) {
     saved_.record_omitted(key);
     return;
   }

@@ -87,6 +87,15 @@ def test_link_carries_a_choice_of_tracks(environment, dense_film):
     assert send_request("GET", link["playlist_url"] + "?default_audio=subtitles-0").status_code == 404
 
 
+def test_subtitles_of_a_kept_film_need_no_encoder(environment, tmp_path):
+    host, link = open_link(environment, make_numbered_film(tmp_path / "film.mkv", 60, "128x72"), rendition="360p")
+    path = f"/v1/films/{host.call_api('GET', '/v1/films')['films'][0]['film_id']}"
+    wait_until(lambda: host.call_api("GET", path)["source"]["state"] == "kept", "the kept film")
+    url = urljoin(link["playlist_url"], "subtitles-0/28.vtt")
+    wait_until(lambda: "Subtitle from 40 s" in send_request("GET", url).text, "the cue")
+    assert not host.list_events("segment_begun", rendition="360p", index=28)
+
+
 def make_film_with_bitmaps(directory, size, subtitle_language):
     """It is dark, in Japanese, and has the rectangle of make_pgs_subtitles() from 1 s to 5 s as its default track."""
     options = f"-f lavfi -i color=0x202020:s={size}:r=24 -f lavfi -i sine -t 8 -g 48 -metadata:s:a language=jpn"

@@ -4,7 +4,6 @@
 #include "core/scope_exit.hpp"
 #include "edge/links/inferred_statement.hpp"
 #include "edge/viewing/playback_metrics.hpp"
-#include "jobs/remux_service.hpp"
 #include "media/link_variants.hpp"
 
 namespace playhead {
@@ -13,6 +12,8 @@ namespace {
 /// How long after its picture a subtitle segment is waited for at least: enough to extract it from bytes that are
 /// there.
 constexpr Duration subtitle_grace_period = 400ms;
+/// The same for a kept film, from the request on.
+constexpr Duration kept_subtitle_grace_period = 1500ms;
 constexpr Duration timeline_timeout = 500ms;
 constexpr const char* playing_rendition_detail = "playing_rendition";
 
@@ -71,7 +72,10 @@ Task<LinkSteering::Outcome> LinkSteering::steer_locally(SegmentRequest request, 
   const RenditionId& rendition = request.key.track.rendition;
   const std::shared_ptr<Link> link = get_link(request);
   link->idle_timer = {};
-  LinkRequest description = describe_link_request(info, rendition, request.key.index, facts.is_saved);
+  const bool is_subtitles = info.get_rendition(rendition).kind == RenditionKind::subtitles;
+  // The subtitles of a kept film are extracted without a run, so they do not steer.
+  LinkRequest description = describe_link_request(info, rendition, request.key.index,
+                                                  facts.is_saved || (is_subtitles && request.film->was_kept));
   description.is_preview = facts.is_preview;
   const LinkPolicy::Ticket ticket = link->policy.begin_request(std::move(description), loop_.now());
   const ScopeExit end_of_request([&] {
@@ -98,7 +102,7 @@ Task<LinkSteering::Outcome> LinkSteering::steer_locally(SegmentRequest request, 
     co_return Outcome{true};
   }
   link->changed.notify_all();
-  if (info.get_rendition(rendition).kind == RenditionKind::subtitles) {
+  if (is_subtitles) {
     co_return co_await wait_for_subtitles(request, *link);
   }
   co_return Outcome{true, co_await delivery_.deliver_segment(request)};
@@ -161,10 +165,8 @@ Task<> LinkSteering::wait_for_picture(SegmentRequest request, const Link& link) 
   const std::stop_token disconnected = request.disconnected;
   const double start_s = request.film->info.timeline.get_segment_start_s(request.key.index);
   request.needs_bytes = false;
-  // After a switch, the new rendition's earlier segments are never made. A segment that is made on request needs no
-  // wait, which would remux it a second time.
-  while (!link.policy.has_received_video(start_s, loop_.now()) &&
-         !is_made_on_request(*request.film, link.policy.get_video())) {
+  // After a switch, the new rendition's earlier segments are never made.
+  while (!link.policy.has_received_video(start_s, loop_.now())) {
     const std::stop_token video_changed = link.video_changed.get_token();
     const LinkedStopSource stop(disconnected, video_changed);
     request.key.track.rendition = link.policy.get_video();
@@ -181,14 +183,19 @@ Task<> LinkSteering::wait_for_picture(SegmentRequest request, const Link& link) 
 }
 
 Task<LinkSteering::Outcome> LinkSteering::wait_for_subtitles(SegmentRequest request, const Link& link) {
-  co_await wait_for_picture(request, link);
+  // GStreamer starts only once it has the subtitles after the current cue, which may be far ahead of the encoder.
+  const bool is_kept = request.film->was_kept;
+  if (!is_kept) {
+    co_await wait_for_picture(request, link);
+  }
+  const Duration grace_period = is_kept ? kept_subtitle_grace_period : subtitle_grace_period;
   const TimePoint hold_deadline = request.deadline;
   const double lead_s =
       request.film->info.timeline.get_segment_start_s(request.key.index) - link.policy.get_position_s(loop_.now());
-  request.deadline =
-      std::min(request.deadline, loop_.now() + std::max(from_seconds(lead_s / 2), subtitle_grace_period));
+  request.deadline = std::min(request.deadline, loop_.now() + std::max(from_seconds(lead_s / 2), grace_period));
   try {
-    co_return Outcome{true, co_await delivery_.deliver_segment(request)};
+    co_return Outcome{
+        true, co_await (is_kept ? delivery_.fetch_awaited_segment(request) : delivery_.deliver_segment(request))};
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::hold_timeout || request.deadline == hold_deadline) {
       throw;

@@ -154,6 +154,22 @@ TEST_F(AdaptiveLinkTest, HeldSubtitleRequestFollowsASwitch) {
   EXPECT_EQ(wait_for_response(subtitles).status, 200);
 }
 
+TEST_F(AdaptiveLinkTest, SubtitlesOfAKeptFilmNeitherSteerNorWaitForThePicture) {
+  update_film([](FilmRecord& film) {
+    film.info.renditions.push_back({.id = RenditionId("subtitles-0"), .kind = RenditionKind::subtitles});
+    film.was_kept = true;
+  });
+  cluster.time.advance(1s);
+  read_segments(100, 101);
+  owner.unproduced_rendition = RenditionId("360p");
+  owner.statements.clear();
+  for (int index = 100; index < 115; ++index) {
+    owner.produced_indexes.insert(index);
+    EXPECT_EQ(wait_for_response(request_path(fmt::format("subtitles-0/{}.vtt", index)), immediately).status, 200);
+  }
+  EXPECT_THAT(owner.statements, testing::IsEmpty());
+}
+
 TEST_F(AdaptiveLinkTest, ProbeIsRefusedAndASwitchIsStated) {
   read_segments(100, 115);
   const auto probe = request_path("1080p/105.m4s");
