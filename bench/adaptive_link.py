@@ -57,6 +57,13 @@ def copy_playlist(url: str, path: Path) -> None:
     path.write_bytes(response.content)
 
 
+def save_link(film: Path) -> None:
+    """Save the film's default link for start_nginx(), unless that has been done."""
+    if not (film.with_suffix(".hls") / "master.m3u8").exists():
+        with make_environment() as environment:
+            copy_playlist(start_playhead(environment, film)[1], film.with_suffix(".hls") / "master.m3u8")
+
+
 def start_nginx(environment: Environment, root: Path) -> str:
     directory, address = environment.directory, find_free_address()
     paths = "".join(f"{kind}_temp_path {directory};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
@@ -85,6 +92,10 @@ class TracingProxy(ViewerProxy):
             self.trace.append((time.monotonic(), "    " + b" ".join(fields).decode()))
         super().delay_response(block)
 
+    def write_trace(self, path: Path, events: list[tuple[float, str]]) -> None:
+        trace = sorted(self.trace + events)
+        path.write_text("".join(f"{time_s - trace[0][0]:7.2f} {text}\n" for time_s, text in trace))
+
     def _delay_request(self, block: bytes) -> None:
         if path := re.match(rb"GET \S*?([^/ ]*/[^/ ]*) ", block):
             self.trace.append((time.monotonic(), path[1][-40:].decode()))
@@ -101,8 +112,7 @@ def measure_playback(player_name: str, url: str, phases_s: list[float], trace_pa
                 proxy.bytes_per_second = mbit_per_s * 1e6 / 8
                 time.sleep(duration_s)
             freezes_s = [round(freeze_s, 2) for freeze_s in player.list_freezes_s()]
-            trace = sorted(proxy.trace + player.describe_freezes())
-            trace_path.write_text("".join(f"{time_s - trace[0][0]:7.2f} {text}\n" for time_s, text in trace))
+            proxy.write_trace(trace_path, player.describe_freezes())
             return {
                 "start_s": start_s,
                 "freezes_s": freezes_s,
@@ -147,9 +157,8 @@ def main() -> None:
     parser.add_argument("--phases-s", nargs=3, type=float, default=[15, 60, 25], help="fast, slow and fast again")
     options = parser.parse_args()
     film = get_film(options.directory.resolve(), "1080p", 60 * (int(sum(options.phases_s)) // 60 + 1))
-    if "nginx" in options.servers and not (film.with_suffix(".hls") / "master.m3u8").exists():
-        with make_environment() as environment:
-            copy_playlist(start_playhead(environment, film)[1], film.with_suffix(".hls") / "master.m3u8")
+    if "nginx" in options.servers:
+        save_link(film)
     cases = [(player, server) for player in options.players for server in options.servers]
     with ThreadPoolExecutor(options.job_count) as pool:
         jobs = [(*case, run_index) for run_index in range(options.run_count) for case in cases]

@@ -18,6 +18,8 @@ COMMANDS: dict[str, list[str | Path]] = {
     "gstreamer": [sys.executable, Path(__file__).with_name("play_gstreamer.py")],
 }
 MIN_FREEZE_S = 0.4
+# GStreamer seeks to the preceding keyframe.
+MAX_SEEK_ERROR_S = 11
 
 
 class AdaptivePlayer:
@@ -41,8 +43,18 @@ class AdaptivePlayer:
             raise RuntimeError(f"the player failed: {self.errors}")
         return self._samples[1][0] - self._loading_time
 
-    def seek(self, position_s: float) -> None:
+    def seek(self, position_s: float) -> float:
+        """Return the seconds until the position first advanced near position_s."""
+        seek_time, sample_count = time.monotonic(), len(self._samples)
+
+        def list_sample_times() -> list[float]:
+            return [
+                at for at, shown_s, _ in self._samples[sample_count:] if abs(shown_s - position_s) < MAX_SEEK_ERROR_S
+            ]
+
         print(position_s, file=self._process.stdin, flush=True)
+        wait_until(lambda: len(list_sample_times()) > 1, f"playback at {position_s} s")
+        return list_sample_times()[1] - seek_time
 
     def get_position_s(self) -> float:
         return self._samples[-1][1]

@@ -3,14 +3,31 @@
 Run it in a network namespace with only loopback, or it contacts its add-on repository.
 """
 
+import fcntl
 import json
 import os
 import socket
 import subprocess
+import time
+import zlib
 from pathlib import Path
+from threading import Thread
 from typing import Any
 
 from harness import Process, find_free_address, wait_until
+
+AUDIO_BYTES_PER_SECOND = 48000 * 2 * 2
+AUDIO_BLOCK_SIZE = 4096
+
+
+def consume_audio(path: Path) -> None:
+    """Read the FIFO at path in real time. ALSA's null device would drain Kodi's audio queue at once."""
+    with path.open("r+b", buffering=0) as fifo:
+        fcntl.fcntl(fifo, fcntl.F_SETPIPE_SZ, AUDIO_BLOCK_SIZE)
+        due_time = 0.0
+        while block := fifo.read(AUDIO_BLOCK_SIZE):
+            due_time = max(due_time, time.monotonic() - 0.1) + len(block) / AUDIO_BYTES_PER_SECOND
+            time.sleep(max(due_time - time.monotonic(), 0))
 
 
 class Kodi:
@@ -20,8 +37,16 @@ class Kodi:
         settings = directory / ".kodi/userdata/advancedsettings.xml"
         settings.parent.mkdir(parents=True, exist_ok=True)
         settings.write_text(f"<advancedsettings><jsonrpc><tcpport>{self._port}</tcpport></jsonrpc></advancedsettings>")
-        (directory / ".asoundrc").write_text("pcm.!default { type null }\n")
-        command = "Xvfb -displayfd 1 -screen 0 640x360x24 -nolisten tcp -nolisten unix"
+        audio_path = directory / "audio.fifo"
+        audio_path.unlink(missing_ok=True)
+        os.mkfifo(audio_path)
+        (directory / ".asoundrc").write_text(
+            f'pcm.fifo {{ type file slave.pcm null file "{audio_path}" format raw }}\n'
+            "pcm.!default { type plug slave { pcm fifo format S16_LE rate 48000 channels 2 } }\n"
+        )
+        Thread(target=consume_audio, args=(audio_path,), daemon=True).start()
+        self._screen_path = directory / "Xvfb_screen0"
+        command = f"Xvfb -displayfd 1 -screen 0 640x360x24 -nolisten tcp -nolisten unix -fbdir {directory}"
         self._display = subprocess.Popen(command.split(), stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
         assert self._display.stdout
         (program,) = Path("/usr/lib").glob("*/kodi/kodi.bin")
@@ -52,8 +77,12 @@ class Kodi:
         result = self.call_method("Player.GetProperties", playerid=1, properties=["time"])
         if not result or not self.call_method("Player.GetActivePlayers"):
             return None
-        time = result["time"]
-        return float(3600 * time["hours"] + 60 * time["minutes"] + time["seconds"] + time["milliseconds"] / 1000)
+        clock = result["time"]
+        return float(3600 * clock["hours"] + 60 * clock["minutes"] + clock["seconds"] + clock["milliseconds"] / 1000)
+
+    def compute_screen_checksum(self) -> int:
+        """The picture moves on while Kodi's position stands still, because the thread that reads also reports that."""
+        return zlib.crc32(self._screen_path.read_bytes())
 
     def call_method(self, method: str, **parameters: Any) -> Any:
         """Return the result, or None after an error."""

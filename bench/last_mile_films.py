@@ -11,6 +11,7 @@ HDR_OPTIONS = "-color_primaries bt2020 -color_trc smpte2084 -colorspace bt2020nc
 # The size, the pixel format and the encoder's options.
 FORMATS = {
     "1080p": ("1920x1080", "yuv420p", "-c:v libx264 -preset veryfast -sc_threshold 0 -b:v 8800k"),
+    "1080p-small": ("1920x1080", "yuv420p", "-c:v libx264 -preset veryfast -sc_threshold 0 -b:v 3300k"),
     "2160p-hdr": (
         "3840x2160",
         "yuv420p10le",

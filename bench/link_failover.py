@@ -51,24 +51,24 @@ def start_fleet(environment: Environment, film: Path, nginx_address: str | None)
 
 
 @contextmanager
-def open_player(name: str, url: str, directory: Path) -> Iterator[Callable[[], float | None]]:
-    """Yield a function that returns the position, once playback has begun."""
+def open_player(name: str, url: str, directory: Path) -> Iterator[Mpv | Vlc | Kodi | AdaptivePlayer]:
+    """Yield the player once playback has begun."""
     if name == "mpv":
         with closing(Mpv(directory, [f"cache-secs={BUFFER_S}"])) as mpv:
             mpv.open_url(url, 0)
-            yield mpv.get_position_s
+            yield mpv
     elif name == "vlc":
         with closing(Vlc()) as vlc:
             vlc.open_url(url, 0)
-            yield vlc.get_position_s
+            yield vlc
     elif name == "kodi":
         with closing(Kodi(directory)) as kodi:
             kodi.open_url(url)
-            yield kodi.get_position_s
+            yield kodi
     else:
         with closing(AdaptivePlayer(name, url, BUFFER_S)) as player:
             player.wait_until_playing()
-            yield player.get_position_s
+            yield player
 
 
 def find_serving_host(cluster: Cluster, nginx: Process | None, viewing_id: str) -> Host:
@@ -90,16 +90,26 @@ def retire_and_kill(host: Host, result: dict[str, Any]) -> None:
         host.kill()
 
 
-def measure_progress(get_position_s: Callable[[], float | None], duration_s: float) -> dict[str, float]:
-    """Return the time that the position lost against the clock, its longest standstill, and its longest jump."""
-    changes = [(time.monotonic(), get_position_s() or 0)]
+def record_steps(get_value: Callable[[], float | None], duration_s: float) -> list[tuple[float, float]]:
+    """Return the elapsed time and the difference for each change of the value, and for the end."""
+    changes = [(time.monotonic(), get_value() or 0)]
     while (now := time.monotonic()) < changes[0][0] + duration_s:
-        if (position_s := get_position_s()) not in (None, changes[-1][1]):
-            changes.append((now, position_s or 0))
+        if (value := get_value()) not in (None, changes[-1][1]):
+            changes.append((now, value or 0))
         time.sleep(SAMPLE_INTERVAL_S)
     changes.append((now, changes[-1][1]))
-    steps = [(end[0] - begin[0], end[1] - begin[1]) for begin, end in itertools.pairwise(changes)]
-    return {
+    return [(end[0] - begin[0], end[1] - begin[1]) for begin, end in itertools.pairwise(changes)]
+
+
+def measure_progress(player: Mpv | Vlc | Kodi | AdaptivePlayer, duration_s: float) -> dict[str, float]:
+    """Return the time that the position lost against the clock, its longest standstill, and its longest jump."""
+    with ThreadPoolExecutor() as pool:
+        screen_steps = (
+            pool.submit(record_steps, player.compute_screen_checksum, duration_s) if isinstance(player, Kodi) else None
+        )
+        steps = record_steps(player.get_position_s, duration_s)
+    screen = {"screen_standstill_s": round(max(screen_steps.result())[0], 1)} if screen_steps else {}
+    return screen | {
         "lost_s": round(sum(elapsed_s - played_s for elapsed_s, played_s in steps), 1),
         "standstill_s": round(max(elapsed_s for elapsed_s, _ in steps), 1),
         "jump_s": round(max(played_s for _, played_s in steps), 1),
@@ -115,7 +125,7 @@ def run_once(film: Path, player_name: str, setup: str, kind: str, fault: str) ->
             start_nginx(environment, address, *cluster.hosts, has_tls=False)
         nginx = environment.processes[-1] if address else None
         link = cluster.hosts[0].call_api("POST", "/v1/viewings", json={"film_id": film_id, kind: True})
-        with open_player(player_name, link.get("file_url") or link["playlist_url"], environment.directory) as get_s:
+        with open_player(player_name, link.get("file_url") or link["playlist_url"], environment.directory) as player:
             time.sleep(PLAYBACK_BEFORE_FAULT_S)
             host = find_serving_host(cluster, nginx, link["viewing_id"])
             others = [other for other in cluster.hosts if other is not host]
@@ -123,7 +133,7 @@ def run_once(film: Path, player_name: str, setup: str, kind: str, fault: str) ->
             earlier_counters = list_404_counters(others)
             actions = {"kill": host.kill, "hang": host.pause, "retire": lambda: retire_and_kill(host, result)}
             Thread(target=actions[fault], daemon=True).start()
-            result |= measure_progress(get_s, PLAYBACK_AFTER_FAULT_S)
+            result |= measure_progress(player, PLAYBACK_AFTER_FAULT_S)
         result |= {"has_404": list_404_counters(others) != earlier_counters, "load": round(os.getloadavg()[0])}
         print(json.dumps(result), flush=True)
 

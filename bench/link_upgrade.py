@@ -48,13 +48,13 @@ def main() -> None:
         film_id = cluster.add_film(environment.start_swarm(film.path, throughput_ratio=100).torrent_path)
         path = f"/v1/films/{film_id}"
         wait_until(lambda: bool(cluster.hosts[0].call_api("GET", path)["source"]["state"] == "kept"), "the kept film")
-        getters = []
+        players = []
         for player, rendition in cases:
             body = {"film_id": film_id, "rendition": rendition, "plain": True}
             url = cluster.hosts[0].call_api("POST", "/v1/viewings", json=body)["playlist_url"]
             (directory := environment.directory / f"{player}-{rendition}").mkdir()
-            getters.append(stack.enter_context(open_player(player, url, directory)))
-        results = [pool.submit(measure_progress, get_position_s, PLAYBACK_DURATION_S) for get_position_s in getters]
+            players.append(stack.enter_context(open_player(player, url, directory)))
+        results = [pool.submit(measure_progress, player, PLAYBACK_DURATION_S) for player in players]
         for host in cluster.hosts:
             time.sleep(RESTART_INTERVAL_S)
             (link := host.config_path.with_suffix(".program")).unlink()

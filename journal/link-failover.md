@@ -76,3 +76,8 @@ counts what is left. It does not refuse a link's requests to push the player awa
 
 hls.js seemed to freeze for good after a kill. The benchmark's network namespace has only loopback, so Chromium reported itself offline, and hls.js waited for the
 network instead of failing over. With nginx's default `fail_timeout` of 10 s, Kodi lost 22 s of 45 to a hung host, which nginx kept trying again; with 30 s, 4.5 s, about as much as its clock lost after a kill.
+
+That clock was wrong too. ALSA's null device takes sound at any speed, so Kodi's audio queue was always empty, and it sought back every few seconds to resynchronize.
+Its reported position also stands still during any slow read, because the thread that reads updates it. I had designed two ways to make nginx leave a hung host sooner: a short first
+attempt that a live host answers with `X-Accel-Redirect`, and an `auth_request` probe that chooses the host. The first restarts the delays of a switch, and the second adds a round trip to every request.
+Neither was needed. With a sound device that reads in real time, and checksums of the screen, the picture goes on for 9.2 s after a hang, and nginx leaves after 8.

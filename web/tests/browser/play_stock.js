@@ -1,5 +1,5 @@
 // Plays a URL in hls.js or Shaka Player with their defaults, until standard input ends. Each line of input is a position
-// to seek to. Ten times a second it prints the position and the picture's height as a line of JSON.
+// to seek to. Fifty times a second it prints the position and the picture's height as a line of JSON.
 import { createRequire } from "node:module";
 import { createInterface } from "node:readline";
 
@@ -18,7 +18,7 @@ async function startPlayer(name, url, bufferS) {
     if (video.readyState >= video.HAVE_CURRENT_DATA && !video.seeking) {
       window.printSample({ position_s: video.currentTime, height: video.videoHeight });
     }
-  }, 100);
+  }, 20);
   if (name === "hls.js") {
     const hls = new window.Hls(bufferS ? { maxBufferLength: bufferS, maxMaxBufferLength: bufferS } : {});
     hls.on(window.Hls.Events.ERROR, (_, { fatal, details }) => fatal && reportError(details));
