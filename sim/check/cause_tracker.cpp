@@ -11,6 +11,8 @@ constexpr double statement_delay_s = 3;
 /// A stock player that has requested nothing for this long has paused, left or stalled. A host may conclude that until
 /// the buffer that it assumes would have run out.
 constexpr Interval<double> inferred_stop_age_s{3, 22};
+/// A host follows a stock player's switch at the first request after 10 s, and a full buffer spaces those by 4.5 s.
+constexpr double max_switch_delay_s = 14.5;
 
 bool is_expiry_age(double age_s) { return age_s >= expiry_s - 1 && age_s <= expiry_s + max_recovery_s; }
 
@@ -75,6 +77,7 @@ void CauseTracker::observe(const Event& event) {
     }
     viewing.last_statement_time = event.time;
     viewing.inferred_pause_time.reset();
+    viewing.record_stock_switch(event);
     if (!is_heartbeat(viewing.changed_statement, event.fields)) {
       film.record_change(viewing, event.time);
       viewing.changed_statement = event.fields;
@@ -149,6 +152,29 @@ bool CauseTracker::attribute_to_silence(const Event& change, double window_s) {
     return false;
   }
   viewing->second.inferred_pause_time = viewing->second.inferred_pause_time.value_or(change.time);
+  return true;
+}
+
+void CauseTracker::Viewing::record_stock_switch(const Event& statement) {
+  if (!changed_statement.contains("is_inferred") || changed_statement.at("rendition") == statement.get("rendition")) {
+    return;
+  }
+  if (statement.time - std::exchange(switch_time, statement.time) > max_switch_delay_s) {
+    unfollowed_renditions.clear();
+  }
+  unfollowed_renditions.insert({changed_statement.at("rendition").get<RenditionId>(), statement.get_track().rendition});
+}
+
+bool CauseTracker::attribute_to_delayed_switch(const Event& change) {
+  Film& film = films_[change.get_film()];
+  const auto found = film.viewings.find(change.fields.value("viewer", ""));
+  if (found == film.viewings.end() || change.time - found->second.switch_time > max_switch_delay_s ||
+      !found->second.unfollowed_renditions.contains(change.get_track().rendition)) {
+    return false;
+  }
+  for (const RenditionId& rendition : std::exchange(found->second.unfollowed_renditions, {})) {
+    film.change_times[rendition] = std::max(film.change_times[rendition], change.time);
+  }
   return true;
 }
 

@@ -21,6 +21,9 @@ class CauseTracker {
   /// Returns whether the silence of the stock player that `change` names is its cause. A host infers one pause from a
   /// silence, so the first change fixes the time of that, and only those in the next `window_s` share it.
   bool attribute_to_silence(const Event& change, double window_s);
+  /// Returns whether `change` follows the latest switch of the stock player that it names. A host delays a switch while
+  /// the player reads saved segments, and follows it once. That counts as a changed statement at the time of `change`.
+  bool attribute_to_delayed_switch(const Event& change);
   /// Returns whether a host may have inferred the pause of a stock player of `track` in the `window_s` before `time`.
   bool has_inferred_pause(const TrackKey& track, double time, double window_s) const;
   bool has_expiry(const FilmId& film, double time) const;
@@ -40,6 +43,8 @@ class CauseTracker {
  private:
   struct Viewing {
     bool is_expiring(double time) const;
+    /// Call it before `statement` becomes `changed_statement`.
+    void record_stock_switch(const Event& statement);
     bool has_inferred_pause(const RenditionId& rendition, double time, double window_s) const;
 
     Json changed_statement;
@@ -48,6 +53,9 @@ class CauseTracker {
     double acknowledged_time = 0;
     /// The time of the first change that the silence after the last statement has caused.
     std::optional<double> inferred_pause_time;
+    /// The renditions among which a stock player has switched since its host must have followed it.
+    std::set<RenditionId> unfollowed_renditions;
+    double switch_time = 0;
     bool has_failed_statement = false;
     bool is_closed = false;
     /// The host that has refused the close, and so repeats it unless it is killed.

@@ -231,7 +231,8 @@ class PlacementCheck : public Observer {
     const bool has_viewer_cause =
         throttlings_.attribute_change(event, causes_.has_waiting_viewer(event.get_track()), plan_delay_s) ||
         attribute_hedge(event) || has_logged_viewer_cause(event) || is_part_of_dispatch(event) ||
-        (event.get("cause") == "statement" && causes_.attribute_to_silence(event, plan_delay_s));
+        (event.get("cause") == "statement" &&
+         (causes_.attribute_to_silence(event, plan_delay_s) || causes_.attribute_to_delayed_switch(event)));
     if (!has_viewer_cause && has_fault_cause(event, context)) {
       ++fault_excused_change_count_;
       fault_change_times_[event.get_track()] = event.time;

@@ -78,6 +78,52 @@ TEST_F(PlacementTest, AStockPlayersSteadyRequestsAreNoCause) {
   expect_violation("the logged cause did not occur");
 }
 
+struct StockSwitchTest : PlacementTest {
+  /// The player switches to 720p at 10 s, and requests steadily until `end_time`.
+  void add_requests(int begin_time, int end_time) {
+    for (int time = begin_time; time <= end_time; time += 2) {
+      Json statement = {{"position_s", 30 + time}, {"is_inferred", true}};
+      if (time >= 10) {
+        statement["rendition"] = "720p";
+      }
+      add_statement(time, statement);
+    }
+  }
+};
+
+TEST_F(StockSwitchTest, IsACauseForBothRenditionsWhenItsHostFollowsIt) {
+  add_requests(8, 20);
+  add_placement(20.1, {{"cause", "statement"}, {"action", "cancelled"}});
+  add_placement(20.1, {{"cause", "statement"}, {"run_id", "b"}, {"rendition", "720p"}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
+TEST_F(StockSwitchTest, IsACauseOnce) {
+  add_requests(8, 14);
+  add_placement(14.1, {{"cause", "statement"}, {"action", "cancelled"}});
+  add_requests(16, 20);
+  add_placement(20.1, {{"cause", "statement"}, {"run_id", "b"}, {"rendition", "720p"}});
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(StockSwitchTest, IsNoCauseAfterTheLongestDelay) {
+  add_requests(8, 26);
+  add_placement(26.1, {{"cause", "statement"}, {"action", "cancelled"}});
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(StockSwitchTest, IsNoCauseForAThirdRendition) {
+  add_requests(8, 20);
+  add_placement(20.1, {{"cause", "statement"}, {"run_id", "b"}, {"rendition", "1080p"}});
+  expect_violation("the logged cause did not occur");
+}
+
+TEST_F(StockSwitchTest, IsNoCauseOfAnotherViewersChange) {
+  add_requests(8, 20);
+  add_placement(20.1, {{"cause", "statement"}, {"action", "cancelled"}, {"viewer", "other"}});
+  expect_violation("the logged cause did not occur");
+}
+
 TEST_F(PlacementTest, AStatementOverOneSecondFromTheClockedPositionIsACause) {
   add_statement(20, {{"position_s", 21.1}});
   add_placement(20.1, {{"cause", "statement"}});
