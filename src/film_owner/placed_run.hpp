@@ -35,6 +35,14 @@ struct RunPart {
   bool is_throttled = false;
 };
 
+/// A segment of a run, on an encoder host.
+struct HostJob {
+  HostId host;
+  SegmentIndex index;
+
+  bool operator==(const HostJob&) const = default;
+};
+
 struct PlacedRun {
   Run run;
   /// The cause of the run's creation, or of the loss of its last host.
@@ -49,8 +57,8 @@ struct PlacedRun {
   std::optional<std::pair<PlacementCause, TimePoint>> failure_cause;
   /// A segment that keeps crashing encoders, and the only host that has tried it. Another must try it, room or not.
   std::optional<std::pair<SegmentIndex, HostId>> trial;
-  /// The last segment for which RunHedger has moved the run.
-  std::optional<SegmentIndex> hedged_index;
+  /// The last job for which RunHedger has moved the run. Its host keeps that one segment until it is saved.
+  std::optional<HostJob> hedged_job;
   /// No assignments before this revision have given the run to its present host. Unset until they are sent.
   std::optional<std::int64_t> first_revision;
   /// Whether that host has accepted the run.

@@ -18,7 +18,7 @@ void RunHedger::hedge_late_runs() {
   const auto previous_times = std::exchange(hedge_times_, {});
   TimePoint next_time = no_deadline;
   for (const PlacedRun& placed : runs_.get_runs()) {
-    const std::optional<Job> job = find_current_job(placed);
+    const std::optional<HostJob> job = find_current_job(placed);
     const auto previous = previous_times.find(placed.run.id);
     // A viewer who gets the segment in fragments may wait for one job several times.
     const bool was_awaited = previous != previous_times.end() && previous->second.first == job;
@@ -37,15 +37,16 @@ void RunHedger::hedge_late_runs() {
   timer_ = next_time == no_deadline ? Subscription() : film_.loop.schedule(next_time, film_.request_update);
 }
 
-std::optional<RunHedger::Job> RunHedger::find_current_job(const PlacedRun& placed) const {
+std::optional<HostJob> RunHedger::find_current_job(const PlacedRun& placed) const {
   // A failed job and a split run have rules of their own.
   if (!film_.options.pool_encoders || !placed.status.is<EncodingRun>() || placed.status.failure || placed.trial ||
       !placed.parts.empty()) {
     return std::nullopt;
   }
   const SegmentIndex cursor = runs_.find_cursor(placed);
-  return placed.hedged_index != cursor && placed.run.range.contains(cursor) && admission_.has_source(cursor)
-             ? std::optional(Job{*placed.status.find_host(), cursor})
+  const bool is_hedged = placed.hedged_job && placed.hedged_job->index == cursor;
+  return !is_hedged && placed.run.range.contains(cursor) && admission_.has_source(cursor)
+             ? std::optional(HostJob{*placed.status.find_host(), cursor})
              : std::nullopt;
 }
 
@@ -61,7 +62,7 @@ Duration RunHedger::compute_hedge_delay(const PlacedRun& placed) const {
   return std::max(min_hedge_delay, from_seconds(late_time_ratio * cpu_s / admission_.get_encoder_core_limit()));
 }
 
-Task<> RunHedger::hedge_job(RenditionId rendition, Job job) {
+Task<> RunHedger::hedge_job(RenditionId rendition, HostJob job) {
   HostSelector selector(film_, *film_.record);
   co_await selector.load_pool();
   // The plan may have changed while the hosts were asked for their load.
@@ -73,7 +74,7 @@ Task<> RunHedger::hedge_job(RenditionId rendition, Job job) {
   std::set<HostId> excluded = placed->status.excluded_hosts;
   excluded.insert(job.host);
   if (std::optional<HostChoice> choice = selector.select_spare_host(admission_.estimate_load(placed->run), excluded)) {
-    placed->hedged_index = job.index;
+    placed->hedged_job = job;
     placed->cause = placed->wait_cause ? placed->wait_cause->first : placed->cause;
     PlacementCause cause = placed->cause;
     cause.detail = fmt::format("host {} is late with the segment", job.host);

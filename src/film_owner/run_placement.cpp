@@ -137,6 +137,7 @@ void RunPlacement::send_assignments(const std::vector<RenditionId>& prepared) {
       }
       const auto is_own_segment = [&](SegmentIndex index) { return placed.find_segment_host(index) == choice->host; };
       admission_.add_to_plan(run, placed.parts.empty() ? SegmentFilter() : is_own_segment, plan);
+      add_hedged_job(placed, run, plans);
       for (const RenditionId& rendition : prepared | std::views::filter(needs_encoder)) {
         for (const SegmentRange range : saved_.find_missing(rendition, placed.run.range)) {
           plan.unprepared[rendition].insert(range);
@@ -151,6 +152,15 @@ void RunPlacement::send_assignments(const std::vector<RenditionId>& prepared) {
     }
   }
   links_.synchronize_hosts(std::move(plans));
+}
+
+/// As that of a cancelled run, the job would get only spare capacity, although it may still be the first to finish.
+void RunPlacement::add_hedged_job(const PlacedRun& placed, const Run& run, std::map<HostId, HostPlan>& plans) const {
+  if (const std::optional<HostJob>& job = placed.hedged_job; job && job->index == table_.find_cursor(placed) &&
+                                                             placed.status.excluded_hosts.contains(job->host) &&
+                                                             !find_host_loss(film_.membership, job->host)) {
+    admission_.add_to_plan(run, [&](SegmentIndex index) { return index == job->index; }, plans[job->host]);
+  }
 }
 
 void RunPlacement::handle_reply(const HostId& host, std::int64_t revision, const AssignmentReply& reply) {

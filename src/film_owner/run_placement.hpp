@@ -49,6 +49,7 @@ class RunPlacement {
   void end_finished_trials();
   void replace_throttled_runs();
   void send_assignments(const std::vector<RenditionId>& prepared);
+  void add_hedged_job(const PlacedRun& placed, const Run& run, std::map<HostId, HostPlan>& plans) const;
   void handle_reply(const HostId& host, std::int64_t revision, const AssignmentReply& reply);
 
   FilmContext& film_;

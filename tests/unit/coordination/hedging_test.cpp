@@ -38,10 +38,11 @@ TEST_F(HedgingTest, LateSegmentBeginsOnASecondHostWhichKeepsTheRun) {
 TEST_F(HedgingTest, FirstHostAnswersTheWaitIfItIsSooner) {
   start_hosts(3);
   for (int number = 0; number < 3; ++number) {
-    encoders.speed_factors[cluster.get_host_id(number)] = number == find_owner() ? 0.3 : 0.1;
+    encoders.speed_factors[cluster.get_host_id(number)] = number == find_owner() ? 0.1 : 0.02;
   }
   const ModelViewer& viewer = open_viewing(0, 1000);
-  advance_time(3s);
+  // The job takes 5 s, so it outlasts the 2 s that a cancelled one gets.
+  advance_time(8s);
   EXPECT_THAT(list_encoder_hosts(500), SizeIs(2));
   EXPECT_THAT(viewer.waits_s, SizeIs(1));
 }
