@@ -65,9 +65,9 @@ Task<std::vector<HostId>> RemuxingSegments::list_remux_hosts(SegmentKey key) {
     return entry == membership_.get_hosts().end() || entry->second.is_impaired() ||
            entry->second.profile != get_encoder_profile(key.track.profile);
   });
-  // The tracks of one stretch of the film go to one host, which has just read its chunks.
+  // An edge stays with one host, whose workers have the film open. The edges spread a film's viewers over its holders.
   if (!hosts.empty()) {
-    const std::size_t first = compute_checksum(key.track.film.value, SegmentShard(key).number) % hosts.size();
+    const std::size_t first = compute_checksum(key.track.film.value + rpc_.get_local_host().value) % hosts.size();
     std::ranges::rotate(hosts, hosts.begin() + static_cast<std::ptrdiff_t>(first));
   }
   co_return membership_.sort_by_proximity(std::move(hosts));

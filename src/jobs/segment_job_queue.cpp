@@ -7,6 +7,8 @@ namespace playhead {
 namespace {
 
 constexpr std::size_t remembered_failure_count = 64;
+/// A worker does not report which films it has closed for lack of memory.
+constexpr Duration open_film_lifetime = 10min;
 
 std::vector<WorkerSlot> make_slots(WorkerPool& pool) {
   std::vector<WorkerSlot> slots;
@@ -25,7 +27,8 @@ SegmentJobQueue::SegmentJobQueue(JobDependencies host, WorkerPool& encoder_pool,
       cost_model_(cost_model),
       encoder_slots_(make_slots(encoder_pool)),
       failed_segments_(remembered_failure_count),
-      remux_slots_(make_slots(remux_pool)) {}
+      remux_slots_(make_slots(remux_pool)),
+      open_films_(host.loop, open_film_lifetime) {}
 
 double SegmentJobQueue::estimate_cost(const FilmRecord& film, const RenditionId& rendition) const {
   return costs_.estimate_cost(film.id, rendition, cost_model_(film.info, rendition));
@@ -196,8 +199,7 @@ void SegmentJobQueue::schedule_remux_slots() {
     if (is_queued || job->execution.can_start_early()) {
       jobs.push_back(&job->execution);
       const SegmentJob& request = job->execution.get_request();
-      queued.push_back({request.key, request.priority, is_queued, request.member,
-                        job->execution.find_preferred_slot(remux_slots_.size())});
+      queued.push_back({request.key, request.priority, is_queued, request.member, choose_remux_slot(job->execution)});
     }
   }
   std::vector<RemuxSlotSnapshot> slots;
@@ -214,9 +216,28 @@ void SegmentJobQueue::schedule_remux_slots() {
     return job.uses_cpu() && job.get_request().priority.urgency == Urgency::waiting;
   });
   for (const auto& [job, index] : assign_remux_slots(queued, slots, is_encoder_awaited, now)) {
-    WorkerSlot& slot = remux_slots_[index];
-    slot.job != nullptr ? slot.job->preempt() : jobs[job]->assign_slot(slot);
+    if (WorkerSlot& slot = remux_slots_[index]; slot.job != nullptr) {
+      slot.job->preempt();
+    } else {
+      jobs[job]->assign_slot(slot);
+      open_films_.insert({queued[job].key.track.film, index});
+    }
   }
+}
+
+std::optional<std::size_t> SegmentJobQueue::choose_remux_slot(const JobExecution& job) const {
+  const SegmentJob& request = job.get_request();
+  const std::optional<std::size_t> preferred = job.find_preferred_slot(remux_slots_.size());
+  // Opening a film takes longer than several segments, so it is left to a job for which no viewer waits.
+  if (preferred && request.priority.urgency == Urgency::waiting) {
+    for (std::size_t offset = 0; offset < remux_slots_.size(); ++offset) {
+      if (const std::size_t slot = (*preferred + offset) % remux_slots_.size();
+          open_films_.contains({request.key.track.film, slot})) {
+        return slot;
+      }
+    }
+  }
+  return preferred;
 }
 
 }  // namespace playhead

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "catalogue/catalogue.hpp"
+#include "core/expiring_set.hpp"
 #include "jobs/job_execution.hpp"
 #include "planner/cost_estimator.hpp"
 
@@ -75,6 +76,8 @@ class SegmentJobQueue {
   void request_remux_scheduling(TimePoint time);
   void update_remux_jobs();
   void schedule_remux_slots();
+  /// Returns RemuxWork::slot.
+  std::optional<std::size_t> choose_remux_slot(const JobExecution& job) const;
 
   JobDependencies host_;
   double core_count_;
@@ -87,6 +90,8 @@ class SegmentJobQueue {
   CallbackList<> encoder_callbacks_;
 
   std::vector<WorkerSlot> remux_slots_;
+  /// The slots whose workers are likely to have each film open.
+  ExpiringSet<std::pair<FilmId, std::size_t>> open_films_;
   /// By key and SegmentJob::is_saved, without those that have been cancelled.
   std::map<std::pair<SegmentKey, bool>, std::shared_ptr<RemuxJob>> remux_jobs_;
   TimePoint remux_scheduling_time_ = no_deadline;

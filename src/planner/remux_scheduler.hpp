@@ -20,7 +20,8 @@ struct RemuxWork {
   /// A job without its source bytes takes only a slot that is free and that no other job needs.
   bool has_source = true;
   AccountId member;
-  /// If set, the job waits for this slot, whose worker can continue from the previous segment.
+  /// If set, the job waits for this slot, whose worker can continue from the previous segment. It takes another if a
+  /// viewer waits for it, or if that slot is making a poster, thumbnails or fonts.
   std::optional<std::size_t> slot;
 };
 

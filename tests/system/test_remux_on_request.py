@@ -50,6 +50,18 @@ def test_holders_make_source_without_a_run_or_a_save_also_after_one_is_killed(en
     assert not fleet.list_events("placement_changed")
 
 
+def test_seeks_use_the_worker_that_has_the_film_open(environment, synthetic_film):
+    fleet = environment.start_cluster(3, FREE_ENCODER)
+    film_id, holders = keep_film(environment, fleet, synthetic_film)
+    viewing = open_viewing_at(next(host for host in fleet.hosts if host not in holders), film_id)
+    indexes = (10, 70, 140, 200, 260)
+    for index in indexes:
+        viewing.seek(2 * index)
+        assert viewing.fetch_segment(index) == synthetic_film.compute_reference("source", index)
+    jobs = fleet.list_events("segment_begun", rendition="source")
+    assert len({job["pid"] for job in jobs if job["index"] in indexes}) == 1
+
+
 def test_film_that_exceeds_its_share_of_the_holders_links_is_saved(environment, synthetic_film):
     fleet = environment.start_cluster(5, FREE_ENCODER | {"encoder.max_film_send_mbit_s": 0.001})
     film_id, holders = keep_film(environment, fleet, synthetic_film)

@@ -1,6 +1,7 @@
 #include <csignal>
 
 #include <CLI/CLI.hpp>
+#include <malloc.h>
 #include <unistd.h>
 
 #include "core/cpu_time.hpp"
@@ -30,6 +31,15 @@ struct Arguments {
   SegmentIndex index = init_segment_index;
   bool is_scanned = false;
 };
+
+/// Makes the allocator reuse a segment's buffers for the next one. By default it returns them to the kernel, and their
+/// page faults take half of a remux job's time.
+void retain_freed_memory() {
+  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread exists yet.
+  ::mallopt(M_MMAP_THRESHOLD, 32 << 20);
+  ::mallopt(M_TRIM_THRESHOLD, 64 << 20);
+  // NOLINTEND(concurrency-mt-unsafe)
+}
 
 void run_sandboxed(const Arguments& arguments, const std::function<void(HostConnection&, Backend&)>& serve) {
   set_log_level(arguments.log_level);
@@ -69,7 +79,11 @@ CLI::App* add_sandboxed_command(CLI::App& app, const std::string& name, const st
   command->add_option("--identity", arguments.expected_identity, "The protocol and profile that the host expects")
       ->required();
   return command->callback([&arguments, name, serve] {
-    std::ignore = ::nice(name == "remux" ? 0 : nice_increment);
+    if (name == "remux") {
+      retain_freed_memory();
+    } else {
+      std::ignore = ::nice(nice_increment);
+    }
     run_sandboxed(arguments, serve);
   });
 }

@@ -52,6 +52,14 @@ TEST(RemuxSchedulerTest, JobPrefersTheSlotOfItsPredecessorAndThenOneWithItsFilm)
               ElementsAre(RemuxAssignment{0, 2}, RemuxAssignment{1, 1}));
 }
 
+TEST(RemuxSchedulerTest, UnsavedSegmentWaitsForItsSlotUnlessThatMakesThumbnails) {
+  const std::vector<RemuxWork> queued{{.key = make_key(5), .priority = {Urgency::playback, now}, .slot = 0}};
+  EXPECT_THAT(assign(queued, {{make_key(90), waiting}, {}}), IsEmpty());
+  const SegmentKey sheet{{FilmId("other"), ProfileId("profile"), RenditionId("thumbnails-0")}, init_segment_index};
+  EXPECT_THAT(assign(queued, {{sheet, Priority{Urgency::speculative, no_deadline}}, {}}),
+              ElementsAre(RemuxAssignment{0, 1}));
+}
+
 TEST(RemuxSchedulerTest, OwnerKeepsUrgentSegmentsUntilItsPoolIsTheBottleneck) {
   EXPECT_TRUE(should_remux_at_replica({true, true, 0}, run_ahead, now));
   EXPECT_FALSE(should_remux_at_replica({true, false, 1}, run_ahead, now));

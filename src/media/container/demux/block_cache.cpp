@@ -113,8 +113,8 @@ void BlockCache::read_blocks(std::int64_t block_offset) {
   const std::int64_t end = std::min({block_offset + (is_sequential_ ? maximum_read_ahead_size : bulk_size),
                                      prefetched_.find_first_missing(block_offset),
                                      next_cached == blocks_.end() ? get_size() : next_cached->first});
-  std::string content(end - block_offset, '\0');
-  const std::span<char> buffer = content;
+  const auto content = std::make_shared_for_overwrite<char[]>(end - block_offset);  // NOLINT(modernize-avoid-c-arrays)
+  const std::span<char> buffer(content.get(), end - block_offset);
   std::int64_t size = 0;
   while (size < std::min(block_size, std::ssize(buffer))) {
     const std::size_t count = source_.read(block_offset + size, buffer.subspan(size));
@@ -123,8 +123,7 @@ void BlockCache::read_blocks(std::int64_t block_offset) {
     }
     size += static_cast<std::int64_t>(count);
   }
-  content.resize(size == std::ssize(buffer) ? size : align_down(size));
-  const Bytes bytes(std::move(content));
+  const Bytes bytes(content, std::string_view(buffer.data(), size == std::ssize(buffer) ? size : align_down(size)));
   for (std::int64_t position = 0; position < std::ssize(bytes); position += block_size) {
     blocks_[block_offset + position] = bytes.slice(position, block_size);
   }
