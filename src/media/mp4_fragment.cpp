@@ -221,4 +221,18 @@ void delay_decoding_times(std::string& bytes, std::int32_t delay) {
   }
 }
 
+std::int32_t find_neutral_decoding_delay(std::string_view bytes) {
+  if (!begins_with_fragment(bytes)) {
+    return 0;
+  }
+  constexpr std::int64_t maximum_delay = std::numeric_limits<std::int32_t>::max();
+  std::int64_t delay = maximum_delay;
+  std::string header(bytes.substr(0, std::max<std::size_t>(parse_integer<4>(bytes), first_run_offset)));
+  edit_run_entries(header, composition_offset_field, [&delay](std::uint32_t offset) {
+    delay = std::min<std::int64_t>(delay, static_cast<std::int32_t>(offset));
+    return offset;
+  });
+  return static_cast<std::int32_t>(std::max(delay, -std::max(parse_decoding_time(bytes), -maximum_delay)));
+}
+
 }  // namespace playhead

@@ -64,5 +64,8 @@ void set_decoding_times(std::string& bytes, std::int64_t decoding_time);
 /// Like set_decoding_times(), but makes each decoding time later by `delay`, and keeps the presentation times. Every
 /// run must have composition offsets.
 void delay_decoding_times(std::string& bytes, std::int32_t delay);
+/// Returns the largest delay that keeps those offsets from becoming negative. It is larger only if the decoding times
+/// would otherwise stay negative.
+std::int32_t find_neutral_decoding_delay(std::string_view bytes);
 
 }  // namespace playhead

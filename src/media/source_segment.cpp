@@ -16,13 +16,14 @@ std::int64_t get_hidden_decoding_time(const Timeline& timeline, SegmentIndex fir
 
 }  // namespace
 
-Bytes select_all_frames(const Bytes& segment, const Timeline& timeline) {
+Bytes select_all_frames(const Bytes& segment, const Timeline& timeline, DecodingLead lead) {
   const Bytes selected = select_positive_offsets(segment);
   if (selected.size() == segment.size()) {
     return segment;
   }
   std::string bytes(selected.view());
-  delay_decoding_times(bytes, static_cast<std::int32_t>(get_decoding_lead(get_video_timescale(timeline))));
+  const auto whole_lead = static_cast<std::int32_t>(get_decoding_lead(get_video_timescale(timeline)));
+  delay_decoding_times(bytes, lead == DecodingLead::none ? whole_lead : find_neutral_decoding_delay(bytes));
   return Bytes(std::move(bytes));
 }
 

@@ -32,9 +32,17 @@ inline Bytes select_positive_offsets(const Bytes& segment) {
 /// Returns the ticks by which the second header's decoding times are early. It exceeds any ordinary reordering.
 inline std::int64_t get_decoding_lead(int timescale) { return timescale / 2; }
 
-/// Like select_positive_offsets(), but without the lead of the decoding times, which are then never negative. It is for
-/// players that handle negative composition offsets, and whose decoders conceal corrupt frames.
-Bytes select_all_frames(const Bytes& segment, const Timeline& timeline);
+/// How far the decoding times of select_all_frames() precede the presentation times.
+enum class DecodingLead {
+  /// They continue from segment to segment, and composition offsets can be negative.
+  none,
+  /// Composition offsets are negative only in the film's first segment.
+  minimal
+};
+
+/// Like select_positive_offsets(), but the decoding times are never negative. It is for players whose decoders conceal
+/// corrupt frames.
+Bytes select_all_frames(const Bytes& segment, const Timeline& timeline, DecodingLead lead);
 
 /// Returns data from which a decoder makes no frame. `codec` is FFmpeg's name, or a codecs string of RFC 6381.
 std::string_view get_filler_data(std::string_view codec);

@@ -1,4 +1,4 @@
-"""What VLC gets from a plain link of `source`."""
+"""What VLC and GStreamer get from a plain link of `source`."""
 
 import pytest
 
@@ -25,21 +25,37 @@ def test_vlc_gets_the_frames_between_a_hole_and_the_next_keyframe(environment, h
     assert frames == expected
 
 
-@pytest.mark.parametrize("start_s", [0, 4])
-def test_vlc_keeps_reordered_frames_with_their_sound(environment, host, tmp_path, start_s):
-    # The picture turns white when the tone begins.
+@pytest.fixture
+def reordered_link(environment, host, tmp_path):
+    """The film has B-frames, and its picture turns white when its tone begins."""
     picture = f"-f lavfi -i color=s=128x72:r={FRAME_RATE}:d=12,drawbox=c=white:t=fill:enable='gte(t,6)'"
     sound = "-f lavfi -i aevalsrc='gte(t,6)*sin(3000*t)/2':s=48000:d=12"
     path = tmp_path / "film.mp4"
     video = "-c:v libx264 -g 96 -sc_threshold 0 -bf 3 -b_strategy 0"
     run_command("ffmpeg", *f"-v error {picture} {sound} {video} -c:a aac".split(), path)
-    played = run_vlc(open_source_link(environment, host, path), start_s, "--sout", "#std{access=file,mux=ts,dst=-}")
-    (tmp_path / "played.ts").write_bytes(played)
+    return open_source_link(environment, host, path)
 
+
+def measure_picture_delay_s(path):
     filters = "-vf blackdetect=d=0.5,metadata=print:file=- -af silencedetect=d=0.5,ametadata=print:file=- -f null -"
-    report = run_command("ffmpeg", "-v", "error", "-copyts", "-i", tmp_path / "played.ts", *filters.split()).decode()
+    report = run_command("ffmpeg", "-v", "error", "-copyts", "-i", path, *filters.split()).decode()
     times_s = dict(line.split("=") for line in report.splitlines() if line.startswith("lavfi."))
-    assert float(times_s["lavfi.black_end"]) == pytest.approx(float(times_s["lavfi.silence_end"]), abs=0.04)
+    return float(times_s["lavfi.black_end"]) - float(times_s["lavfi.silence_end"])
+
+
+@pytest.mark.parametrize("start_s", [0, 4])
+def test_vlc_keeps_reordered_frames_with_their_sound(reordered_link, tmp_path, start_s):
+    (tmp_path / "played.ts").write_bytes(run_vlc(reordered_link, start_s, "--sout", "#std{access=file,mux=ts,dst=-}"))
+    assert measure_picture_delay_s(tmp_path / "played.ts") == pytest.approx(0, abs=0.04)
+
+
+def test_gstreamer_keeps_reordered_frames_with_their_sound(reordered_link, tmp_path):
+    pipeline = (
+        f"uridecodebin3 uri={reordered_link} name=decoder ! video/x-raw ! queue ! matroskamux name=muxer"
+        f" ! filesink location={tmp_path}/played.mkv decoder. ! audio/x-raw ! queue ! audioconvert ! muxer."
+    )
+    run_command("gst-launch-1.0", "--quiet", *pipeline.split())
+    assert measure_picture_delay_s(tmp_path / "played.mkv") == pytest.approx(0, abs=0.04)
 
 
 def test_start_time_of_vlc_applies_only_to_a_link_without_a_position(environment, host, tmp_path):

@@ -24,8 +24,8 @@ Bytes format_frames(const SegmentRequest& request, const Bytes& stored, const So
   if (!format.parameter_sets.empty()) {
     return Bytes(prepend_to_first_sample(stored.view(), format.parameter_sets));
   }
-  if (format.needs_all_frames) {
-    return select_all_frames(stored, request.film->info.timeline);
+  if (format.all_frames_lead) {
+    return select_all_frames(stored, request.film->info.timeline, *format.all_frames_lead);
   }
   Bytes segment = format.needs_positive_offsets ? select_positive_offsets(stored) : stored;
   if (!format.hidden.contains(request.key.index)) {

@@ -4,6 +4,7 @@
 #include "edge/links/link_steering.hpp"
 #include "edge/links/source_histories.hpp"
 #include "edge/viewing/segment_delivery.hpp"
+#include "media/source_segment.hpp"
 #include "net/http/http.hpp"
 
 namespace playhead {
@@ -19,7 +20,7 @@ struct SourceFormat {
   /// This also marks the player as libavformat, which requests its tracks in step and skips an incomplete response.
   bool needs_positive_offsets = false;
   /// See select_all_frames().
-  bool needs_all_frames = false;
+  std::optional<DecodingLead> all_frames_lead;
   /// The first segments of the response, which are decoded but not shown.
   SegmentRange hidden;
   /// Set for several audio segments in one response, where no redirect can replace a single damaged one with silence.

@@ -35,7 +35,10 @@ PlayerTraits identify_player(const HttpRequest& request) {
             .can_switch = false,
             .follows_redirect_after_seek = false,
             .ends_track_after_refusals = true,
-            .conceals_corrupt_frames = true};
+            .all_frames_lead = DecodingLead::none};
+  }
+  if (user_agent.starts_with("GStreamer ")) {
+    return {.all_frames_lead = DecodingLead::minimal};
   }
   const bool is_mpv = user_agent.starts_with("libmpv") || user_agent.starts_with("mpv ");
   const bool is_ffmpeg = user_agent.starts_with("Lavf/");

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/event_loop.hpp"
+#include "media/source_segment.hpp"
 #include "net/http/http.hpp"
 
 namespace playhead {
@@ -38,8 +39,9 @@ struct PlayerTraits {
   bool ends_track_after_refusals = false;
   /// By default, libavformat ends a file where its response is cut short. mpv enables its option `reconnect`.
   bool resumes_file = true;
-  /// VLC's decoders do, whereas a browser ends playback at a corrupt frame.
-  bool conceals_corrupt_frames = false;
+  /// Set for a player that conceals the corrupt frames of `source`, at which a browser ends playback. GStreamer needs a
+  /// lead, because it delays the frames of each fragment by its largest negative composition offset.
+  std::optional<DecodingLead> all_frames_lead;
   /// Chromium's decoders cannot start at a recovery point.
   bool is_chromium = false;
   /// Chromium's own HLS player switches between variants with different video codecs, and then fails.

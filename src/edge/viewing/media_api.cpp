@@ -63,7 +63,7 @@ SourceFormat choose_format(const ApiRequest& request, const SegmentRequest& segm
                            (text.starts_with(span_name_prefix) && segment.key.track.rendition == source_rendition);
   const bool can_switch = segment.id.claims.plain_rendition == auto_rendition && player.can_switch;
   return {.needs_positive_offsets = kind == RenditionKind::video && is_interval && player.is_libavformat,
-          .needs_all_frames = segment.key.track.rendition == source_rendition && player.conceals_corrupt_frames,
+          .all_frames_lead = segment.key.track.rendition == source_rendition ? player.all_frames_lead : std::nullopt,
           .hidden = name.hidden,
           .fills_damaged_audio = kind == RenditionKind::audio && name.range.size() > 1,
           .switch_refusal_time = kind == RenditionKind::video && can_switch ? now + switch_refusal_delay : no_deadline};
