@@ -280,7 +280,9 @@ export class SegmentLoader {
       const isSafe = endS - positionS >= REPLACEMENT_SAFETY_FACTOR * fetchDurationS * rate;
       if (downloads.length > 0 && (isSafe || endIndex >= this.run.endIndex)) {
         // The frames before endS are overwritten instead, so a decoder that has read some of them can finish.
-        this.#truncateBuffer(endS);
+        // WebKitGTK loses a new frame if it overwrites reordered ones.
+        const startS = this.#timeline.getStartS(firstIndex);
+        this.#truncateBuffer(isWebKit() && this.run.getRenditionAt(startS) === SOURCE_RENDITION ? startS : endS);
         this.run.replaceFrom(firstIndex, rendition);
         break;
       }
