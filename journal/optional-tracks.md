@@ -93,3 +93,14 @@ One cue came 5.3 s after the picture, with 2 MiB pieces at twice the bitrate. A 
 holds less than 5 s of film. So the picture's next piece must come first, and the cue's piece ends at 5.2 s. A shorter deadline
 turns the late cue into a stall. Only the choice of the seek point could avoid both; it would need each cue's piece in
 the index and the selected track in the query, and was not built.
+
+The expected failure asked for the cue within 7 s, with pieces that hold 8 s and take 4 s. The times at which that case saved its segments, from the first
+picture on (one run each, on a loaded machine):
+
+| Torrent | The picture's next piece, which is due at 2 s | The cue |
+|---|---|---|
+| v1 | 3.8 s | 9.1 s |
+| v2, whose blocks are verified singly | 1.1 s | 1.4 s |
+
+The swarm is saturated throughout, so with v1 the only earlier position for the cue's piece is before one that is already late. The remaining option is to serve
+the cue's block unverified, which lets a peer write subtitles. The test now asserts this order, and the delay is a stated limit.

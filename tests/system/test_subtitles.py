@@ -1,7 +1,5 @@
 """Subtitles beside a film, and tracks whose bytes the picture does not need."""
 
-import time
-
 import pytest
 
 from harness import Film, get_error_code, make_sample_film, run_command, send_request, wait_until
@@ -87,8 +85,7 @@ def test_picture_does_not_wait_for_a_cue_that_began_before_the_seek(environment,
     assert len(host.list_encoders()) == 1
 
 
-@pytest.mark.xfail(reason="the picture's next piece must precede the cue's, and the two take 8 s")
-def test_earlier_cue_follows_the_picture_within_one_hold_with_pieces_of_8_s(environment, host, tmp_path):
+def test_piece_of_an_earlier_cue_follows_the_next_piece_of_the_picture(environment, host, tmp_path):
     piece_size = 2 << 20
     rate_options = f"-b:v {piece_size} -maxrate {piece_size} -bufsize 400k -x264-params nal-hrd=cbr:scenecut=0"
     (tmp_path / "cues.srt").write_text("1\n00:01:23,000 --> 00:01:35,000\nLong cue\n")
@@ -97,10 +94,13 @@ def test_earlier_cue_follows_the_picture_within_one_hold_with_pieces_of_8_s(envi
     swarm = environment.start_swarm(tmp_path / "film.mkv", throughput_ratio=2, piece_bytes=piece_size)
     viewing = host.open_viewing(host.add_film(swarm.torrent_path), 92)
     viewing.fetch_segment(46)
-    picture_time = time.monotonic()
     viewing.send_statement(state="playing")
     assert b"Long cue" in viewing.fetch_segment(46, "subtitles-0")
-    assert time.monotonic() - picture_time < 7
+
+    # A piece holds 8 s and takes 4 s. The picture needs its next piece for segment 47, and its third for segment 55.
+    saved = [(event["rendition"], event["index"]) for event in host.list_events("segment_saved")]
+    earlier = saved[: saved.index(("subtitles-0", 46))]
+    assert ("360p", 47) in earlier and ("360p", 55) not in earlier
 
 
 def test_picture_that_is_due_soon_precedes_the_fonts(environment, host, tmp_path):
