@@ -125,7 +125,8 @@ std::u16string list_usual_characters(std::string_view language) {
   for (char16_t letter = 0x80; letter < latin_letters_end; ++letter) {
     characters.append(letters.contains(letter) != 0 ? 1 : 0, letter);
   }
-  return characters;
+  // The code pages have a cedilla in place of the comma below these Romanian letters.
+  return characters.append(letters.contains(u'ș') != 0 ? u"şţ" : u"");
 }
 
 /// Whether nearly all of the `evidence_size` bytes outside ASCII are usual in `language` with `code_page`, and fewer

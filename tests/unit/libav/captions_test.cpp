@@ -106,8 +106,9 @@ TEST_F(CaptionsTest, PopOnCaptionsAreATrackInEveryContainer) {
   workspace.run_command(
       "ffmpeg -v error -fflags +genpts -i film.m2v -c copy mpeg2.ts && ffmpeg -v error -i mpeg2.ts "
       "-c:v libx264 -preset veryfast -g 50 -a53cc 1 h264.mp4 && ffmpeg -v error -i h264.mp4 -c copy h264.mkv -c copy "
-      "h264.ts");
-  for (const char* file_name : {"mpeg2.ts", "h264.mp4", "h264.mkv", "h264.ts"}) {
+      "h264.ts && ffmpeg -v error -i mpeg2.ts -s 32x16 -c:v mpeg2video -bf 2 -q:v 31 -f vob mpeg2.mpg");
+  // Most frames of mpeg2.mpg are too small to have a timestamp.
+  for (const char* file_name : {"mpeg2.ts", "mpeg2.mpg", "h264.mp4", "h264.mkv", "h264.ts"}) {
     IndexedFilm film(workspace.get_path(file_name));
     ASSERT_NE(film.media.info.find_rendition(RenditionId("subtitles-cc1")), nullptr) << file_name;
     EXPECT_EQ(list_cues(film, "subtitles-cc1"), expected_cues) << file_name;

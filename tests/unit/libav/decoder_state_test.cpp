@@ -288,6 +288,33 @@ TEST_F(StreamPartsTest, SoundFollowsItsPidIfTheVideoStays) {
   expect_all_parts();
 }
 
+TEST_F(StreamPartsTest, SoundFollowsItsPidIfTheLastFramesOfTheOldOneEndTheFile) {
+  constexpr std::size_t packet_size = 188;
+  append_part("libx264", "mp2");
+  std::string first_part = read_file(workspace.get_path("film"));
+  std::string last_frames;
+  for (std::size_t offset = first_part.size(); !last_frames.starts_with("\x47\x41\1");) {
+    offset -= packet_size;
+    // The audio has PID 0x101, and the flag 0x40 begins a PES packet.
+    if ((first_part[offset + 1] & 0x1F) == 1 && first_part[offset + 2] == 1) {
+      last_frames.insert(0, first_part, offset, packet_size);
+      first_part.erase(offset, packet_size);
+    }
+  }
+  write_file(workspace.get_path("film"), first_part);
+  for (const double offset_s : {3.1, 6.1, 9.1}) {
+    append_part("libx264", fmt::format("mp2 -streamid 1:600 -output_ts_offset {}", offset_s));
+  }
+  write_file(workspace.get_path("film"), read_file(workspace.get_path("film")) + last_frames);
+  IndexedFilm film(workspace.get_path("film"));
+  film.scan_and_correct();
+  const std::vector<float> samples =
+      workspace.decode_samples(film.join_segments(film.play_through_and_seek(), audio_rendition));
+  for (const std::size_t time_s : {1, 4, 7, 10}) {
+    EXPECT_NEAR(count_rising_zero_crossings(samples, time_s * 48000, 48000), 390, 15) << time_s;
+  }
+}
+
 TEST_F(StreamPartsTest, SoundFollowsItsPidWithoutATimestampJump) {
   append_part("libx264", "mp2");
   append_part("libx264", "mp2 -streamid 1:600 -output_ts_offset 3.1");

@@ -192,7 +192,7 @@ TEST(CadenceTest, SlidesWithARoundRateKeepTheFilmDuration) {
 TEST(CadenceTest, SlidesWithARoundDurationOfUnderASecondKeepTheFilmDuration) {
   const FilmWorkspace workspace;
   for (const auto& [rate, expected_s] :
-       {std::pair("25/8", 96.0), {"10/3", 96.0}, {"1000/375", 96.0}, {"15000/1001", 96.096}}) {
+       {std::pair("25/8", 96.0), {"10/3", 96.0}, {"1000/375", 96.0}, {"15000/1001", 96.096}, {"3125/1001", 96.096}}) {
     for (const char* file_name : {"film.mp4", "film.mkv"}) {
       const IndexedFilm film(
           workspace.generate_film({file_name, "-c:v mpeg4 -q:v 4 -g 4", "-an", rate, "null", expected_s}));

@@ -121,8 +121,11 @@ TEST(SourceBitRateTest, LeavesOutTheOtherTracks) {
   workspace.run_command(
       "truncate -s 3M font.ttf && mkvmerge -q -o tagged.mkv film.mkv --attach-file font.ttf && "
       "ffmpeg -v error -i tagged.mkv -map 0:v -map 0:a:0 -c copy stale_tags.mkv && "
-      "ffmpeg -v error -i film.mkv -map 0:v -map 0:a:1 -map 0:a:2 -c copy film.mov");
-  for (const char* file_name : {"film.mkv", "tagged.mkv", "stale_tags.mkv", "film.mov"}) {
+      "ffmpeg -v error -i film.mkv -map 0:v -map 0:a:1 -map 0:a:2 -c copy film.mov && "
+      "ffmpeg -v error -stream_loop 7 -i film.mkv -map 0:v -map 0:a:0 -c:v copy -af "
+      "\"volume='gt(t,3)*0.5':eval=frame\" "
+      "-c:a flac quiet_start.mkv");
+  for (const char* file_name : {"film.mkv", "tagged.mkv", "stale_tags.mkv", "film.mov", "quiet_start.mkv"}) {
     IndexedFilm film(workspace.get_path(file_name));
     const Timeline& timeline = film.media.info.timeline;
     const auto encoder = film.open_encoder();

@@ -17,6 +17,7 @@ TEST(TextEncodingTest, TheLanguageDecidesForAShortText) {
                                                  {"It’s over…", "cp1252", "eng"},
                                                  {"Dziękuję", "cp1250", "pol"},
                                                  {"Příliš žluťoučký", "cp1250", "cze"},
+                                                 {"Unde ai fost aseară, Ştefan?", "cp1250", "rum"},
                                                  {"你好", "gbk", "chi"},
                                                  {"안녕하세요", "euc-kr", "kor"}}) {
     EXPECT_EQ(convert_to_utf8(encode_text(text, encoding), language), text);

@@ -72,7 +72,11 @@ class OutlierFilter {
       return false;
     }
     double latest_s = time_s;
-    for (std::size_t index = 1; index <= maximum_outlier_count && peek_packet(index); ++index) {
+    for (std::size_t index = 1; index <= maximum_outlier_count; ++index) {
+      if (!peek_packet(index)) {
+        // No packet can follow to show that an early timestamp at the track's end is wrong.
+        return step_s < 0;
+      }
       const double next_s = get_packet_time_s(*queue_[index]).value_or(latest_s);
       const bool is_jump = std::abs(next_s - std::exchange(latest_s, next_s)) > minimum_outlier_distance_s;
       if (is_jump && next_s > previous_s && (step_s < 0 || next_s < time_s)) {

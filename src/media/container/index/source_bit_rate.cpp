@@ -16,6 +16,10 @@ constexpr double sample_duration_s = 2;
 constexpr std::int64_t maximum_sample_size = 1 << 20;
 /// Above this share of the file, an error in the audio's rate matters, so it is sampled at several positions.
 constexpr double maximum_coarsely_rated_share = 0.3;
+/// It is also sampled if lossless audio could take this much more of the file than it does at the film's start, which
+/// is often silent.
+constexpr double maximum_unseen_share = 0.1;
+constexpr double lossless_bit_rate_per_channel = 400e3;
 constexpr int sample_count = 6;
 /// The header of a Matroska block.
 constexpr int packet_overhead = 7;
@@ -101,6 +105,19 @@ std::vector<double> sample_cached_audio_bit_rates(Demuxer& demuxer) {
   return sample_audio_bit_rates(demuxer, {demuxer.get_start()});
 }
 
+/// Returns by how much the lossless audio streams may exceed their `rates`.
+double estimate_unseen_bit_rate(const Demuxer& demuxer, const std::vector<double>& rates) {
+  double sum = 0;
+  for (const AVStream* stream : demuxer.get_streams()) {
+    const AVCodecParameters& codec = *stream->codecpar;
+    if (const AVCodecDescriptor* descriptor = avcodec_descriptor_get(codec.codec_id);
+        descriptor != nullptr && (descriptor->props & AV_CODEC_PROP_LOSSLESS) != 0) {
+      sum += std::max(lossless_bit_rate_per_channel * codec.ch_layout.nb_channels - rates[stream->index], 0.0);
+    }
+  }
+  return sum;
+}
+
 /// Returns the offset of each seek point's keyframe in a stream of the video's packets alone, and then its size.
 std::vector<double> list_video_offsets(Demuxer& demuxer, const SourceLayout& layout, const Timeline& timeline) {
   const AVStream& video = demuxer.get_video_stream();
@@ -175,7 +192,8 @@ std::vector<double> estimate_stream_bit_rates(Demuxer& demuxer, const SourceLayo
   rates = sample_cached_audio_bit_rates(demuxer);
   const std::vector<SeekPoint>& keyframes = demuxer.get_keyframes();
   const double file_rate = 8 * static_cast<double>(demuxer.get_source().get_size()) / duration_s;
-  if (keyframes.empty() || std::reduce(rates.begin(), rates.end()) <= maximum_coarsely_rated_share * file_rate) {
+  if (keyframes.empty() || (std::reduce(rates.begin(), rates.end()) <= maximum_coarsely_rated_share * file_rate &&
+                            estimate_unseen_bit_rate(demuxer, rates) <= maximum_unseen_share * file_rate)) {
     return rates;
   }
   std::vector<SeekPoint> starts(sample_count);

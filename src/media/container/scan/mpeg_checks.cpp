@@ -147,7 +147,10 @@ class MovedAudioCheck final : public PacketCheck {
     const std::optional<PacketRecord> record = make_record(packet);
     if (record && context_.demuxer.get_stream(packet.stream_index).codecpar->codec_type == AVMEDIA_TYPE_AUDIO) {
       PacketRecord& last = last_records_.try_emplace(packet.stream_index, *record).first->second;
-      record_gap(std::exchange(last, *record), record->time_s);
+      double& last_video_time_s = last_video_times_s_.try_emplace(packet.stream_index, video_time_s_).first->second;
+      // A muxer can hold the last frames of a track that has stopped until the end of the file.
+      const bool is_stored_late = video_time_s_ > std::exchange(last_video_time_s, video_time_s_) + minimum_delay_s;
+      record_gap(std::exchange(last, *record), is_stored_late ? video_time_s_ : record->time_s);
     }
   }
 
@@ -167,6 +170,7 @@ class MovedAudioCheck final : public PacketCheck {
 
  private:
   static constexpr double minimum_gap_s = 1.5;
+  static constexpr double minimum_delay_s = 5;
   /// Holds over a second of any broadcast.
   static constexpr std::int64_t search_size = 8 << 20;
   /// A subtitle stream has fewer PES packets in the first `minimum_gap_s`.
@@ -212,6 +216,8 @@ class MovedAudioCheck final : public PacketCheck {
   double video_time_s_ = 0;
   /// By stream index.
   std::map<int, PacketRecord> last_records_;
+  /// The values of `video_time_s_` at those records.
+  std::map<int, double> last_video_times_s_;
   /// The last record before each gap.
   std::vector<PacketRecord> gaps_;
 };

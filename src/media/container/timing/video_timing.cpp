@@ -73,7 +73,8 @@ std::optional<AVRational> find_exact_rate(double rate) {
   return std::nullopt;
 }
 
-AVRational snap_frame_rate(double rate) {
+/// `is_precise` says that `rate` is stated, or measured over the whole film.
+AVRational snap_frame_rate(double rate, bool is_precise = false) {
   const auto get_error = [rate](AVRational candidate) { return std::abs(av_q2d(candidate) / rate - 1); };
   const AVRational nearest = std::ranges::min(standard_rates, {}, get_error);
   double rounded_rate = std::max(std::round(rate * 100), 1.0) / 100;
@@ -81,13 +82,16 @@ AVRational snap_frame_rate(double rate) {
     // A slide show has a round rate, such as 0.3, or a round frame duration, such as 7 s.
     rounded_rate = std::ranges::min(rounded_rate, 100 / std::min(std::round(100 / rate), 10'000.0), {},
                                     [rate](double candidate) { return std::abs(candidate - rate); });
+  } else if (is_precise && rate < minimum_variable_rate) {
+    // A slower grid would drop slides.
+    rounded_rate = av_q2d(av_d2q(rate, 10'000));
   }
   return get_error(nearest) < rate_tolerance ? nearest
                                              : find_exact_rate(rate).value_or(av_d2q(rounded_rate, 1'000'000));
 }
 
 /// Averages the intervals near the median. That cancels timestamp rounding and 3:2 pulldown, and ignores gaps.
-AVRational estimate_frame_rate(std::vector<double> times_s) {
+AVRational estimate_frame_rate(std::vector<double> times_s, bool is_whole_film = false) {
   std::ranges::sort(times_s);
   std::vector<double> intervals_s;
   for (std::size_t index = 1; index < times_s.size(); ++index) {
@@ -105,7 +109,7 @@ AVRational estimate_frame_rate(std::vector<double> times_s) {
   std::erase_if(intervals_s,
                 [=](double value) { return std::max(value / median_s, median_s / value) > maximum_ratio; });
   const double rate = static_cast<double>(intervals_s.size()) / std::reduce(intervals_s.begin(), intervals_s.end());
-  return snap_frame_rate(std::min(rate, maximum_plausible_rate));
+  return snap_frame_rate(std::min(rate, maximum_plausible_rate), is_whole_film);
 }
 
 /// Returns the rate of the frames after the last timestamp jump in `records`, if there are at least `minimum_count`.
@@ -156,7 +160,7 @@ std::vector<PacketRecord> read_frames(Demuxer& demuxer, const PacketRecord& last
 std::optional<AVRational> get_stated_rate(const AVStream& stream) {
   for (const AVRational rate : {stream.avg_frame_rate, stream.r_frame_rate}) {
     if (rate.num > 0 && av_q2d(rate) < maximum_plausible_rate) {
-      return snap_frame_rate(av_q2d(rate));
+      return snap_frame_rate(av_q2d(rate), true);
     }
   }
   return std::nullopt;
@@ -394,7 +398,7 @@ AVRational measure_frame_rate(Demuxer& demuxer, const PacketSample& tail) {
   for (const AVIndexEntry& entry : list_index_entries(stream)) {
     times_s.push_back(to_source_time_s(entry.timestamp, stream));
   }
-  const AVRational rate = estimate_frame_rate(times_s);
+  const AVRational rate = estimate_frame_rate(times_s, true);
   return av_q2d(rate) < minimum_variable_rate && !fits_frame_grid(times_s, rate) ? fine_rate : rate;
 }
 
