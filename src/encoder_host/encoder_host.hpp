@@ -20,6 +20,7 @@ class EncoderHost {
   /// Returns the load for the operator, which also counts the runs that get only spare capacity.
   HostLoad describe_load() const;
   std::int64_t count_blocked_runs() const { return runner_.count_blocked_runs(); }
+  TimePoint get_last_viewer_job_time() const { return runner_.get_last_viewer_job_time(); }
 
  private:
   Task<AssignmentReply> handle_set_runs(RunAssignments assignments, RpcContext context);

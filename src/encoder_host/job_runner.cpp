@@ -5,6 +5,7 @@
 #include "core/log.hpp"
 #include "core/metrics.hpp"
 #include "core/scope_exit.hpp"
+#include "planner/preparation_plan.hpp"
 #include "planner/run_state.hpp"
 #include "store/segment_store.hpp"
 
@@ -271,6 +272,9 @@ void JobRunner::apply_assignment(const HostSnapshot& snapshot, const SlotAssignm
       job.other_transcodes.empty();
   slot.state.last_busy_time = loop_.now();
   slot.is_busy = true;
+  if (!is_preparation(work.priority)) {
+    last_viewer_job_time_ = loop_.now();
+  }
   film->mark_begun(work.key);
   ++film->unreported_job_count;
   jobs_[work.key] = {film, job, assignment.slot};

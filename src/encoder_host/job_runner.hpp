@@ -26,6 +26,8 @@ class JobRunner {
   HostSnapshot take_snapshot() const;
   /// Counts the runs that wait for their source, and so use no encoder.
   std::int64_t count_blocked_runs() const;
+  /// Returns when the last job began that was not for a preparation.
+  TimePoint get_last_viewer_job_time() const { return last_viewer_job_time_; }
   const CapacityEstimator& get_capacity() const { return capacity_; }
 
  private:
@@ -87,6 +89,7 @@ class JobRunner {
   /// When each starved run is to be reported; `no_deadline` once it has been.
   std::map<RunId, TimePoint> starvation_report_times_;
   TimePoint steady_from_;
+  TimePoint last_viewer_job_time_ = TimePoint::min();
   CapacityEstimator capacity_;
   Subscription scheduling_timer_;
   Subscription queue_subscription_;

@@ -6,7 +6,6 @@
 namespace playhead {
 namespace {
 
-/// A viewer's run counts in the host's load for longer than this after its last job.
 constexpr Duration activity_check_interval = 5s;
 constexpr Duration renewal_interval = 500ms;
 /// A film whose task has failed, lacks space or has viewers lets the others go first for this long.
@@ -19,11 +18,11 @@ constexpr std::int64_t maximum_sheet_size = 1 << 20;
 }  // namespace
 
 IdlePreparer::IdlePreparer(OwnerDependencies host, OwnerService& owners, IdleResources resources,
-                           std::function<bool()> is_busy)
+                           std::function<TimePoint()> get_busy_time)
     : host_(std::move(host)),
       owners_(owners),
       resources_(std::move(resources)),
-      is_busy_(std::move(is_busy)),
+      get_busy_time_(std::move(get_busy_time)),
       last_busy_time_(host_.loop.now()) {
   host_.loop.supervise("owner.prepare_when_idle", [this] { return prepare_films(); });
 }
@@ -44,7 +43,8 @@ Task<> IdlePreparer::prepare_films() {
 }
 
 bool IdlePreparer::is_idle() {
-  if (is_busy_() || host_.membership.get_local_host().is_draining || host_.membership.get_local_host().is_impaired()) {
+  last_busy_time_ = std::max(last_busy_time_, get_busy_time_());
+  if (host_.membership.get_local_host().is_draining || host_.membership.get_local_host().is_impaired()) {
     last_busy_time_ = host_.loop.now();
   }
   return host_.loop.now() >= last_busy_time_ + host_.options.idle_delay;

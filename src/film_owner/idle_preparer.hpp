@@ -19,8 +19,9 @@ struct IdleResources {
 /// It stores nothing. After a restart it lists what each task has made, and knows no earlier viewings.
 class IdlePreparer {
  public:
-  /// `is_busy` returns whether the host encodes for a viewer or an operator.
-  IdlePreparer(OwnerDependencies host, OwnerService& owners, IdleResources resources, std::function<bool()> is_busy);
+  /// `get_busy_time` returns the last time at which the host is known to have encoded for a viewer or an operator.
+  IdlePreparer(OwnerDependencies host, OwnerService& owners, IdleResources resources,
+               std::function<TimePoint()> get_busy_time);
 
  private:
   struct FilmProgress {
@@ -48,7 +49,7 @@ class IdlePreparer {
   OwnerDependencies host_;
   OwnerService& owners_;
   IdleResources resources_;
-  std::function<bool()> is_busy_;
+  std::function<TimePoint()> get_busy_time_;
   TimePoint last_busy_time_;
   std::map<FilmId, FilmProgress> films_;
 };

@@ -82,7 +82,9 @@ bool Coordination::has_viewers(const FilmId& film) const { return roles_->owner_
 void Coordination::start_idle_preparation(IdleResources resources) {
   if (roles_->dependencies.options.prepare_when_idle) {
     roles_->idle_preparer.emplace(roles_->dependencies, roles_->owner_service, std::move(resources), [this] {
-      return roles_->encoder_host.get_load().run_count > 0 || !roles_->preparations.describe_preparations().empty();
+      const bool is_busy =
+          roles_->encoder_host.get_load().run_count > 0 || !roles_->preparations.describe_preparations().empty();
+      return is_busy ? roles_->rpc.get_loop().now() : roles_->encoder_host.get_last_viewer_job_time();
     });
   }
 }

@@ -79,6 +79,18 @@ TEST_F(IdlePreparationTest, ViewingsAddSeekPointsAndThenTheWholeRendition) {
   EXPECT_EQ(count_saved("720p"), 8);
 }
 
+TEST_F(IdlePreparationTest, ShortViewingBeginsTheDelayAgain) {
+  start_fleet();
+  advance_time(51s);
+  ModelViewer& viewer = open_viewing(0, 0, "360p", "other");
+  advance_time(1s);
+  viewer.close_viewing();
+  advance_time(55s);
+  EXPECT_EQ(count_saved("1080p"), 0);
+  advance_time(1min);
+  EXPECT_EQ(count_saved("1080p"), 8);
+}
+
 TEST_F(IdlePreparationTest, CostlyFilmGetsItsLadderFromOneDecode) {
   encoders.decoding_costs[FilmId("film")] = 2;
   start_fleet(3);
