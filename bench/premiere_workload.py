@@ -1,6 +1,7 @@
 """The workload evening-premiere: the design target of 60,000 viewers on 3,000 hosts, in proportion to any fleet."""
 
 import random
+from collections import Counter
 from itertools import accumulate
 
 from workload_parts import (
@@ -50,11 +51,17 @@ def make_kept_film(rng: random.Random, index: int, mbit_s: float) -> Json:
 
 
 def assign_bit_rates(ranks: list[int]) -> dict[int, float]:
-    """Give each film, from the most watched on, the bit rate that is furthest below its share of the viewers."""
-    deficits = {mbit_s: share * len(ranks) for mbit_s, share in BIT_RATE_SHARES.items()}
+    """Give each film, from the most watched on, the bit rate that has the least of its share of the viewers so far.
+
+    So the unpopular films, whose transcodes are unsaved, have the same shares as the others.
+    """
+    viewer_counts = dict.fromkeys(BIT_RATE_SHARES, 0)
     bit_rates: dict[int, float] = {}
-    for rank in ranks:
-        deficits[bit_rates.setdefault(rank, max(deficits, key=deficits.__getitem__))] -= 1
+    for rank, count in Counter(ranks).items():
+        bit_rates[rank] = min(
+            BIT_RATE_SHARES, key=lambda rate: (viewer_counts[rate] + count / 2) / BIT_RATE_SHARES[rate]
+        )
+        viewer_counts[bit_rates[rank]] += count
     return bit_rates
 
 

@@ -83,13 +83,13 @@ class Checker {
   std::multiset<int> ended_parts_;
 };
 
-/// False for the frequent events that only `part_observers` read, or none does.
+/// False for the frequent events that only `part_observers` read, or none does, and those that a digest has as ranges.
 bool belongs_in_digest(const Event& event) {
   if (event.name == "request") {
     return !event.is_success() || event.is_request("close");
   }
   return event.name != "action" && event.name != "start_chosen" && event.name != "segment_sent" &&
-         event.name != "statement_accepted";
+         event.name != "statement_accepted" && event.name != "segment_remuxed";
 }
 
 }  // namespace
@@ -109,6 +109,7 @@ Json check_part(const std::filesystem::path& history_path, const std::filesystem
   Recorder digest(digest_path);
   double last_time = 0;
   SegmentKeySet served;
+  SegmentKeySet remuxed;
   read_events(history_path, [&](Json& fields) {
     const Event event(fields);
     checker.observe(event);
@@ -120,10 +121,15 @@ Json check_part(const std::filesystem::path& history_path, const std::filesystem
       digest.record_event(event.name, fields, event.time);
     } else if (event.is_request("segment")) {
       served.insert(event.get_segment());
+    } else if (event.name == "segment_remuxed") {
+      remuxed.insert(event.get_segment());
     }
   });
   for (const Json& fields : served.describe_tracks()) {
     digest.record_event("segments_served", fields, last_time);
+  }
+  for (const Json& fields : remuxed.describe_tracks()) {
+    digest.record_event("segments_remuxed", fields, last_time);
   }
   Json summary = checker.finish().summary;
   digest.record_event("part_checked", summary, last_time);

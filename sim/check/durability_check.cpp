@@ -22,6 +22,8 @@ class DurabilityCheck : public Observer {
       context.once_saved.insert(event.get_segment());
     } else if (event.name == "segment_remuxed" && event.get("rendition") == source_rendition_name) {
       remuxed_.insert(event.get_segment());
+    } else if (event.name == "segments_remuxed" && event.get("rendition") == source_rendition_name) {
+      remuxed_.insert_listed(event);
     } else if (reports_whole_film(event)) {
       completed_films_.insert(event.get_film());
     } else if (event.name == "segment_corrupted") {

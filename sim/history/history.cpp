@@ -3,12 +3,16 @@
 #include <cmath>
 #include <deque>
 #include <map>
+#include <queue>
 
 #include "core/error.hpp"
 #include "sim/threads/parallel.hpp"
 
 namespace playhead::sim {
 namespace {
+
+/// A Recorder begins each line with it.
+constexpr std::string_view line_prefix = R"({"time":)";
 
 template <typename Stream>
 Stream open_stream(const std::filesystem::path& path) {
@@ -29,9 +33,15 @@ std::vector<std::string> read_line_batch(std::istream& file) {
   return lines;
 }
 
-std::vector<Json> parse_events(const std::vector<std::string>& lines) {
-  std::vector<Json> events;
+/// Destroys `visited_events`, which spares the visiting thread that work.
+std::vector<Json> parse_events(const std::vector<std::string>& lines, const LinePredicate& is_needed,
+                               std::vector<Json> visited_events) {
+  std::vector<Json> events = std::move(visited_events);
+  events.clear();
   for (const std::string& line : lines) {
+    if (is_needed && !is_needed(line)) {
+      continue;
+    }
     if (Json event = Json::parse(line, nullptr, false); event.contains("event")) {
       events.push_back(std::move(event));
     }
@@ -61,8 +71,8 @@ Recorder::Recorder(const std::filesystem::path& path) : file_(open_stream<std::o
 
 void Recorder::record_event(std::string_view event, Json fields, double time_s) {
   fields["event"] = event;
-  fields["time"] = time_s;
-  const std::string line = dump_json(fields);
+  fields.erase("time");
+  const std::string line = fmt::format("{}{},{}", line_prefix, dump_json(time_s), dump_json(fields).substr(1));
   const std::scoped_lock lock(mutex_);
   file_ << line << '\n';
 }
@@ -72,16 +82,20 @@ void Recorder::flush() {
   file_.flush();
 }
 
-void read_events(const std::filesystem::path& path, const std::function<void(Json&)>& visit) {
+void read_events(const std::filesystem::path& path, const std::function<void(Json&)>& visit,
+                 const LinePredicate& is_needed) {
   auto file = open_stream<std::ifstream>(path);
   const std::size_t max_batch_count = list_allowed_cpus().size();
   std::deque<std::future<std::vector<Json>>> batches;
+  std::vector<Json> events;
   while (file || !batches.empty()) {
     if (file && batches.size() < max_batch_count) {
-      batches.push_back(std::async(std::launch::async, parse_events, read_line_batch(file)));
+      batches.push_back(std::async(std::launch::async, parse_events, read_line_batch(file), std::cref(is_needed),
+                                   std::exchange(events, {})));
       continue;
     }
-    for (Json& event : batches.front().get()) {
+    events = batches.front().get();
+    for (Json& event : events) {
       visit(event);
     }
     batches.pop_front();
@@ -101,6 +115,34 @@ void merge_logs(const std::vector<EventLog>& logs, double start_time_s, const st
     file << line << '\n';
   }
   file.flush();
+}
+
+void merge_recordings(const std::vector<std::filesystem::path>& paths, const std::filesystem::path& history_path) {
+  std::vector<std::ifstream> inputs;
+  std::vector<std::string> next_lines(paths.size());
+  using TimeAndIndex = std::pair<double, std::size_t>;
+  std::priority_queue<TimeAndIndex, std::vector<TimeAndIndex>, std::greater<>> queue;
+  const auto read_line = [&](std::size_t index) {
+    if (std::string& line = next_lines[index]; std::getline(inputs[index], line)) {
+      if (!line.starts_with(line_prefix)) {
+        throw Error(ErrorCode::bad_request,
+                    fmt::format("{} has a line that does not begin with {}", paths[index].string(), line_prefix));
+      }
+      queue.emplace(std::strtod(&line[line_prefix.size()], nullptr), index);
+    }
+  };
+  for (const std::filesystem::path& path : paths) {
+    inputs.push_back(open_stream<std::ifstream>(path));
+    read_line(inputs.size() - 1);
+  }
+  auto output = open_stream<std::ofstream>(history_path);
+  while (!queue.empty()) {
+    const std::size_t index = queue.top().second;
+    queue.pop();
+    output << next_lines[index] << '\n';
+    read_line(index);
+  }
+  output.flush();
 }
 
 }  // namespace playhead::sim

@@ -30,11 +30,19 @@ struct EventLog {
   Json fields = Json::object();
 };
 
-/// Calls `visit` for each event of the log at `path`. Other lines, such as a library's messages, are skipped.
-void read_events(const std::filesystem::path& path, const std::function<void(Json&)>& visit);
+using LinePredicate = std::function<bool(std::string_view)>;
+
+/// Calls `visit` for each event of the log at `path`. Other lines, such as a library's messages, are skipped. So are
+/// those that the thread-safe `is_needed` rejects, without being parsed.
+void read_events(const std::filesystem::path& path, const std::function<void(Json&)>& visit,
+                 const LinePredicate& is_needed = {});
 
 /// Writes the events of `logs` in the order of their times. Each member whose name ends in "time" becomes relative to
 /// the Unix time `start_time_s`. Numbers are rounded to six decimals.
 void merge_logs(const std::vector<EventLog>& logs, double start_time_s, const std::filesystem::path& history_path);
+
+/// Interleaves files that a Recorder has written in the order of time, in constant memory and without parsing them.
+/// Throws ErrorCode::bad_request for a line that no Recorder has written.
+void merge_recordings(const std::vector<std::filesystem::path>& paths, const std::filesystem::path& history_path);
 
 }  // namespace playhead::sim

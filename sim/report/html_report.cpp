@@ -96,6 +96,17 @@ class TimeCharts {
     }
   }
 
+  /// Returns false for most lines of a large history that observe() would ignore.
+  bool may_need_line(std::string_view line) const {
+    constexpr std::string_view film_member = R"("film":")";
+    const std::size_t offset = line.find(film_member);
+    if (offset == std::string_view::npos || line.find(R"("event":"fault")") != std::string_view::npos) {
+      return true;
+    }
+    const std::string_view value = line.substr(offset + film_member.size());
+    return films_.contains(FilmId(std::string(value.substr(0, value.find('"')))));
+  }
+
   void observe(const Event& event) {
     if (event.name == "fault") {
       // Each part of a split run records every fault.
@@ -179,7 +190,9 @@ class TimeCharts {
 
 std::string render_html_report(const std::filesystem::path& history_path, const CheckResult& result) {
   TimeCharts charts(result);
-  read_events(history_path, [&](const Json& fields) { charts.observe(Event(fields)); });
+  read_events(
+      history_path, [&](const Json& fields) { charts.observe(Event(fields)); },
+      std::bind_front(&TimeCharts::may_need_line, &charts));
   return fmt::format(
       R"(<!doctype html><html lang="en"><meta charset="utf-8"><title>{0}</title><style>{1}</style><h1>{0}</h1><pre>{2}</pre>{3}{4}{5}</html>)",
       escape_html(describe_run(result.summary)), style_sheet, escape_html(format_summary(result.summary)),

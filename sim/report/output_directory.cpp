@@ -34,11 +34,10 @@ bool check_part_directory(const std::filesystem::path& directory) {
 
 bool merge_parts(const std::vector<std::filesystem::path>& part_directories,
                  const std::filesystem::path& output_directory) {
-  std::vector<EventLog> digests(part_directories.size());
-  std::ranges::transform(part_directories, digests.begin(),
-                         [](const auto& part) { return EventLog{part / digest_file_name}; });
+  std::vector<std::filesystem::path> digests(part_directories.size());
+  std::ranges::transform(part_directories, digests.begin(), [](const auto& part) { return part / digest_file_name; });
   std::filesystem::create_directories(output_directory);
-  merge_logs(digests, 0, output_directory / history_file_name);
+  merge_recordings(digests, output_directory / history_file_name);
   return check_output_directory(output_directory);
 }
 
