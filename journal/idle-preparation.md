@@ -28,7 +28,8 @@ preparation by its deadline, which the message had rounded down.
 | Space | The hosts of each shard are asked first | A lower class of eviction. It is exact, but every copy and repair would have to carry the class |
 
 "Only free space" would have worked for the first weeks, because a cache in use is always full. So segments that nobody has used for a week count as free.
-Making room can still evict `source` segments and source pieces first, down to their floors, because they are cheaper to make again.
+At first the writes made room in the ordinary order, and so evicted `source` segments and source pieces that viewers had just used. The host now deletes
+the unused segments when it is asked for the space.
 
 ## The gain by itself
 

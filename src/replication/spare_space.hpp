@@ -11,14 +11,18 @@ namespace playhead {
 /// use.
 class SpareSpace {
  public:
-  SpareSpace(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Storage& storage);
+  /// An encoded segment that has not been used for `unused_duration` is spare space, because a cache in use is always
+  /// full.
+  SpareSpace(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Storage& storage,
+             Duration unused_duration = std::chrono::weeks(1));
 
   /// Returns whether this host and each replica host of `keys` have `size` bytes to spare. A silent host has none.
+  /// A host whose spare space is unused segments deletes that many bytes of them.
   Task<bool> can_store(std::vector<SegmentKey> keys, std::int64_t size);
 
  private:
-  bool has_local_space(std::int64_t size) const;
-  Task<> sample_use_clock();
+  Task<bool> free_local_space(std::int64_t size);
+  Task<> sample_use_clock(Duration interval);
 
   EventLoop& loop_;
   HostDirectory& hosts_;

@@ -98,6 +98,11 @@ Task<> EvictingQuota::enforce_limit() {
   }
 }
 
+Task<> EvictingQuota::evict_only(Content content, std::int64_t size) {
+  const Subscription lock = co_await eviction_mutex_.acquire();
+  co_await consumers_.at(content)->evict(content, size);
+}
+
 bool EvictingQuota::take_regained_space() {
   const std::int64_t margin = get_limit_bytes() / regained_space_divisor;
   const bool has_regained = lowest_eviction_limit_bytes_ &&

@@ -24,6 +24,8 @@ class EvictingQuota : public DiskQuota {
   Task<> refresh_limit();
   /// Evicts until the store is within its limit, as far as the cache allows.
   Task<> enforce_limit();
+  /// Evicts about `size` bytes of `content`, the least recently used first, regardless of the order of eviction.
+  Task<> evict_only(Content content, std::int64_t size);
   /// Returns true once after the limit has grown well beyond the lowest at which something was evicted.
   bool take_regained_space();
   std::int64_t get_limit_bytes() const { return std::min(quota_bytes_, file_system_limit_bytes_); }
