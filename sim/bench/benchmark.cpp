@@ -46,6 +46,7 @@ FleetOptions make_fleet_options(const BenchmarkOptions& options, const Workload&
         fleet.optional_settings.end(),
         {fmt::format("cluster.repair_bytes_per_second={}",
                      std::max(20'000'000 / options.scale->byte_divisor, 100'000L)),
+         fmt::format("source.scrub_bytes_per_second={}", std::max(2'000'000 / options.scale->byte_divisor, 10'000L)),
          fmt::format("cluster.repair_min_segment_bytes={}", 524'288 / options.scale->byte_divisor)});
   }
   return fleet;

@@ -7,8 +7,6 @@
 namespace playhead {
 namespace {
 
-/// A pass over 100 GB takes 14 hours.
-constexpr std::int64_t scrub_bytes_per_second = 2'000'000;
 constexpr Duration write_failure_memory = 20s;
 /// After this, a description goes without the pins that a slow disk has yet to sync.
 constexpr Duration manifest_timeout = 500ms;
@@ -73,8 +71,9 @@ void CopyHolder::start() {
   context_.loop.supervise("library.restore", [this] { return restore_reservations(); });
   context_.loop.supervise("library.report_copies", [this] { return report_copies(); });
   context_.loop.supervise("store.rescan_copies", [this, interval] { return store_.rescan_periodically(interval / 2); });
-  context_.loop.supervise("store.scrub_chunks",
-                          [this, interval] { return store_.scrub_chunks(scrub_bytes_per_second, interval); });
+  context_.loop.supervise("store.scrub_chunks", [this, interval] {
+    return store_.scrub_chunks(context_.options.scrub_bytes_per_second, interval);
+  });
 }
 
 CopyKey CopyHolder::select_copy(const FilmId& film, const SourceId& source) const {

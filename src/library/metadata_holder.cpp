@@ -3,7 +3,6 @@
 namespace playhead {
 namespace {
 
-constexpr std::int64_t scrub_bytes_per_second = 2'000'000;
 /// The least time that the scrub spends on a torrent.
 constexpr Duration delay_per_torrent = 10ms;
 constexpr Duration index_timeout = 10s;
@@ -36,8 +35,9 @@ void MetadataHolder::start() {
   context_.loop.supervise("library.store_metadata", [this] { return store_requested_metadata(); });
   context_.loop.supervise("store.rescan_files",
                           [this, interval] { return segments_.rescan_periodically(interval / 2); });
-  context_.loop.supervise("store.scrub_files",
-                          [this, interval] { return segments_.scrub_files(scrub_bytes_per_second, interval); });
+  context_.loop.supervise("store.scrub_files", [this, interval] {
+    return segments_.scrub_files(context_.options.scrub_bytes_per_second, interval);
+  });
 }
 
 std::optional<CopyKey> MetadataHolder::find_pinned_copy(const FilmId& film) const {
@@ -90,7 +90,8 @@ Task<> MetadataHolder::scrub_torrents() {
       } catch (const std::runtime_error& error) {
         log_failure(film, error);
       }
-      co_await context_.loop.sleep_for(delay_per_torrent + from_seconds(size / scrub_bytes_per_second));
+      co_await context_.loop.sleep_for(
+          delay_per_torrent + from_seconds(size / static_cast<double>(context_.options.scrub_bytes_per_second)));
     }
   }
 }

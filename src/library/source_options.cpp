@@ -17,6 +17,8 @@ void declare_settings(SourceOptions& options, Settings& settings) {
        "How often a host compares the copies of its films if nothing has changed, and the shortest time between two "
        "scrubs of its disk.",
        1},
+      {"source.scrub_bytes_per_second", &options.scrub_bytes_per_second,
+       "The rate at which a host verifies the files of its library, and again that of its cache.", 10'000},
       {"owner.prefetch_whole_film", &options.prefetch_whole_film,
        "Whether spare swarm throughput downloads all of a film, after the likely seek targets. If false, the library "
        "gets only what viewers have needed."},

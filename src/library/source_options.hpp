@@ -9,6 +9,7 @@ struct SourceOptions {
   bool fetch_without_viewers = true;
   bool prefetch_whole_film = true;
   std::int64_t bytes_per_second = 12'500'000;
+  std::int64_t scrub_bytes_per_second = 2'000'000;
   Duration linger_time = 120s;
   Duration check_interval = 120s;
 };
