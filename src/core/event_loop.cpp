@@ -7,8 +7,6 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
-#include <boost/asio/redirect_error.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <boost/asio/use_awaitable.hpp>
 #include <boost/asio/version.hpp>
 
@@ -27,19 +25,19 @@ constexpr Duration initial_restart_delay = 50ms;
 /// A task that has run for this long restarts after the initial delay again.
 constexpr Duration maximum_restart_delay = 10s;
 
-/// A suspended task. It waits on a timer that never expires, and cancelling that timer resumes it.
+using Continuation = asio::async_result<asio::use_awaitable_t<>, void()>::handler_type;
+
+/// A call of EventLoop::suspend().
 struct Suspension {
-  explicit Suspension(asio::io_context& io_context) : gate(io_context, no_deadline) {}
-
-  void resume(bool by_waker) {
-    if (!is_woken.has_value()) {
-      is_woken = by_waker;
-      gate.cancel();
-    }
-  }
-
-  asio::steady_timer gate;
+  /// Owns the task from its suspension until its resumption is posted.
+  std::optional<Continuation> continuation;
   std::optional<bool> is_woken;
+
+  Continuation take_continuation() {
+    Continuation taken = *std::move(continuation);
+    continuation.reset();
+    return taken;
+  }
 };
 
 void log_task_failure(const std::exception_ptr& failure) {
@@ -73,15 +71,27 @@ struct EventLoop::State {
     return has_fired;
   }
 
+  void resume_task(std::uint64_t suspension_id, bool by_waker) {
+    const auto found = suspensions.find(suspension_id);
+    if (found != suspensions.end() && !found->second->is_woken.has_value()) {
+      found->second->is_woken = by_waker;
+      if (found->second->continuation) {
+        // The lambda hides the task's type-erased executor, through which Asio would dispatch a second time.
+        asio::post(io_context, [resume = found->second->take_continuation()]() mutable { resume(); });
+      }
+    }
+  }
+
   Clock clock;
   std::mt19937_64 random;
   Failpoint failpoint;
   /// The name of the supervised task that is running, or null.
   const std::string* running_task = nullptr;
+  /// The tasks that `io_context` destroys remove their entries.
+  std::map<std::uint64_t, Suspension*> suspensions;
   asio::io_context io_context{1};
   asio::executor_work_guard<asio::io_context::executor_type> work_guard{io_context.get_executor()};
   std::shared_ptr<Timers> timers = std::make_shared<Timers>();
-  std::map<std::uint64_t, Suspension*> suspensions;
   std::uint64_t next_id = 0;
   bool is_shutting_down = false;
   std::optional<BlockingPool> blocking_pool;
@@ -98,7 +108,14 @@ EventLoop::EventLoop(std::size_t blocking_thread_count, Clock clock, std::option
   }
 }
 
-EventLoop::~EventLoop() = default;
+EventLoop::~EventLoop() {
+  for (const auto& [id, suspension] : state_->suspensions) {
+    if (suspension->continuation) {
+      // Its destructor posts the destruction of the task.
+      suspension->take_continuation();
+    }
+  }
+}
 
 TimePoint EventLoop::now() const { return state_->clock(); }
 
@@ -163,23 +180,28 @@ Task<> EventLoop::run_supervised(std::string name, std::function<Task<>()> make_
 }
 
 Task<bool> EventLoop::suspend(std::function<void(Waker)> register_waker, TimePoint deadline, std::stop_token stop) {
-  const auto suspension = std::make_shared<Suspension>(state_->io_context);
-  const auto resume = [weak_suspension = std::weak_ptr(suspension)](bool by_waker) {
-    if (const auto target = weak_suspension.lock()) {
-      target->resume(by_waker);
+  // Each callback captures two words, which std::function stores without an allocation.
+  State* const state = state_.get();
+  const std::uint64_t id = state->next_id++;
+  Suspension suspension;
+  const auto entry = state->suspensions.emplace_hint(state->suspensions.end(), id, &suspension);
+  const ScopeExit on_exit([state, entry] { state->suspensions.erase(entry); });
+  register_waker([state, id] { state->resume_task(id, true); });
+  if (!suspension.is_woken.has_value() && !state->is_shutting_down) {
+    const auto interrupt = [state, id] { state->resume_task(id, false); };
+    const std::pair timer_key(deadline, id);
+    if (deadline != no_deadline) {
+      state->timers->emplace(timer_key, interrupt);
     }
-  };
-  register_waker([resume] { resume(true); });
-  if (!suspension->is_woken.has_value() && !state_->is_shutting_down) {
-    const auto interrupt = [resume] { resume(false); };
-    const Subscription timer = deadline == no_deadline ? Subscription() : schedule(deadline, interrupt);
-    const std::stop_callback on_stop(stop, [this, interrupt] { post(interrupt); });
-    const auto entry = state_->suspensions.emplace(state_->next_id++, suspension.get()).first;
-    boost::system::error_code cancellation;
-    const std::string* task = std::exchange(state_->running_task, nullptr);
-    co_await suspension->gate.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
-    state_->running_task = task;
-    state_->suspensions.erase(entry);
+    const std::stop_callback on_stop(stop, [state, interrupt] { asio::post(state->io_context, interrupt); });
+    const std::string* task = std::exchange(state->running_task, nullptr);
+    co_await asio::async_initiate<const asio::use_awaitable_t<>&, void()>(
+        [&suspension](Continuation continuation) { suspension.continuation.emplace(std::move(continuation)); },
+        asio::use_awaitable);
+    state->running_task = task;
+    if (deadline != no_deadline) {
+      state->timers->erase(timer_key);
+    }
   }
   if (state_->is_shutting_down) {
     throw LoopShutdown{};  // NOLINT(bugprone-std-exception-baseclass)
@@ -190,7 +212,7 @@ Task<bool> EventLoop::suspend(std::function<void(Waker)> register_waker, TimePoi
   if (state_->failpoint && state_->running_task) {
     state_->failpoint(*state_->running_task);
   }
-  co_return *suspension->is_woken;
+  co_return *suspension.is_woken;
 }
 
 Task<> EventLoop::sleep_for(Duration duration, std::stop_token stop) {
@@ -225,7 +247,7 @@ void EventLoop::shut_down() {
   }
   state_->is_shutting_down = true;
   for (const auto& [id, suspension] : state_->suspensions) {
-    suspension->resume(false);
+    state_->resume_task(id, false);
   }
   do {
     state_->io_context.restart();

@@ -16,8 +16,11 @@ FileDescriptor::~FileDescriptor() {
 }
 
 FileDescriptor open_file(const std::filesystem::path& path, int flags, unsigned mode) {
-  const std::string operation = "cannot open " + path.string();
-  return FileDescriptor(check_system_call(::open(path.c_str(), flags | O_CLOEXEC, mode), operation));
+  const int descriptor = ::open(path.c_str(), flags | O_CLOEXEC, mode);
+  if (const int error = errno; descriptor < 0) {
+    throw std::system_error(error, std::generic_category(), "cannot open " + path.string());
+  }
+  return FileDescriptor(descriptor);
 }
 
 void write_all(int descriptor, std::string_view content) {

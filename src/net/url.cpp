@@ -1,9 +1,8 @@
 #include "net/url.hpp"
 
 #include <charconv>
+#include <ranges>
 
-#include <boost/algorithm/string/classification.hpp>
-#include <boost/algorithm/string/split.hpp>
 #include <uriparser/Uri.h>
 
 #include "core/error.hpp"
@@ -14,15 +13,19 @@ namespace {
 
 std::string to_string(const UriTextRangeA& range) { return {range.first, range.afterLast}; }
 
-std::string decode_component(std::string text, bool is_query) {
+std::string decode_component(std::string_view encoded, bool is_query) {
+  std::string text(encoded);
   text.resize(uriUnescapeInPlaceExA(text.data(), static_cast<UriBool>(is_query), URI_BR_DONT_TOUCH) - text.data());
   return text;
 }
 
-std::vector<std::string> split_non_empty(std::string_view text, const char* separator) {
-  std::vector<std::string> parts;
-  boost::split(parts, text, boost::is_any_of(separator));
-  std::erase(parts, "");
+std::vector<std::string_view> split_non_empty(std::string_view text, char separator) {
+  std::vector<std::string_view> parts;
+  for (const auto part : std::views::split(text, separator)) {
+    if (!part.empty()) {
+      parts.emplace_back(part.begin(), part.end());
+    }
+  }
   return parts;
 }
 
@@ -78,11 +81,12 @@ ParsedTarget parse_target(std::string_view target) {
   }
   const std::string_view path = target.substr(0, target.find('?'));
   ParsedTarget parsed;
-  for (const std::string& segment : split_non_empty(path, "/")) {
+  for (const std::string_view segment : split_non_empty(path, '/')) {
     parsed.path_segments.push_back(decode_component(segment, false));
   }
-  for (const std::string& parameter : split_non_empty(target.substr(std::min(path.size() + 1, target.size())), "&")) {
-    const std::string name = parameter.substr(0, parameter.find('='));
+  for (const std::string_view parameter :
+       split_non_empty(target.substr(std::min(path.size() + 1, target.size())), '&')) {
+    const std::string_view name = parameter.substr(0, parameter.find('='));
     parsed.query[decode_component(name, true)] =
         decode_component(parameter.substr(std::min(name.size() + 1, parameter.size())), true);
   }

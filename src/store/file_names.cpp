@@ -8,8 +8,8 @@
 namespace playhead {
 
 std::string check_file_name(const std::string& name) {
-  if (name.empty() || name.size() > NAME_MAX || name == "." || name == ".." ||
-      name.find_first_of(std::string_view("/\0", 2)) != std::string::npos) {
+  if (name.empty() || name.size() > NAME_MAX || name == "." || name == ".." || name.find('/') != std::string::npos ||
+      name.find('\0') != std::string::npos) {
     throw Error(ErrorCode::bad_request, fmt::format("{} is not a valid name in a storage key", dump_json(name)));
   }
   return name;

@@ -20,37 +20,21 @@ class ReadRunner {
   template <typename Work>
   Task<std::invoke_result_t<Work, Progress&>> run_read(std::string name, Work work) {
     using Result = std::invoke_result_t<Work, Progress&>;
-    const Subscription permit = co_await permits_.acquire();
-    const std::shared_ptr<Read> read = begin_read(std::move(name));
-    const FutureOf<Result> result = start_task(loop_, run_to_end(read, std::move(work)));
-    co_await wait_for_end(read);
-    co_return static_cast<Result>(co_await result.get());
+    if constexpr (std::is_void_v<Result>) {
+      co_await execute_read(std::move(name), std::move(work));
+    } else {
+      const auto result = std::make_shared<std::optional<Result>>();
+      co_await execute_read(std::move(name),
+                            [result, work = std::move(work)](Progress& progress) { result->emplace(work(progress)); });
+      co_return std::move(**result);
+    }
   }
 
   bool is_hung(const std::string& name) const { return hung_names_.contains(name); }
   bool has_hung_read() const { return !hung_names_.empty(); }
 
  private:
-  struct Read {
-    std::string name;
-    Condition ended;
-    Progress progress = 0;
-    bool has_ended = false;
-    /// Lists the read in `hung_names_`.
-    Subscription hang;
-  };
-
-  template <typename Work>
-  Task<std::invoke_result_t<Work, Progress&>> run_to_end(std::shared_ptr<Read> read, Work work) {
-    const ScopeExit on_exit([&read] {
-      read->has_ended = true;
-      read->hang = {};
-      read->ended.notify_all();
-    });
-    co_return co_await run_blocking(loop_, [&] { return work(read->progress); });
-  }
-  std::shared_ptr<Read> begin_read(std::string name) const;
-  Task<> wait_for_end(std::shared_ptr<Read> read);
+  Task<> execute_read(std::string name, std::function<void(Progress&)> work);
 
   EventLoop& loop_;
   Semaphore permits_;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include <fcntl.h>
+#include <fmt/compile.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -18,22 +19,25 @@ namespace {
 
 constexpr auto segment_root_name = "segments";
 
+std::string_view get_root_name(const TrackKey& track) {
+  return is_source_track(track) ? source_root_name : segment_root_name;
+}
+
 std::string get_relative_path(const TrackKey& track) {
-  return fmt::format("{}/{}/{}", check_file_name(track.film.value), check_file_name(track.profile.value),
+  return fmt::format(FMT_COMPILE("{}/{}/{}"), check_file_name(track.film.value), check_file_name(track.profile.value),
                      check_file_name(track.rendition.value));
 }
 
-std::string format_file_name(SegmentIndex index) { return fmt::format("{}.seg", index); }
+std::string format_file_name(SegmentIndex index) { return fmt::format(FMT_COMPILE("{}.seg"), index.value); }
 
 std::string get_relative_path(const SegmentKey& key) {
   return get_relative_path(key.track) + "/" + format_file_name(key.index);
 }
 
-std::string get_checksum_name(SegmentKey key) {
-  if (is_source_track(key.track)) {
-    key.track.profile = source_chunk_profile;
-  }
-  return get_relative_path(key);
+std::string get_checksum_name(const SegmentKey& key) {
+  return is_source_track(key.track)
+             ? get_relative_path({{key.track.film, source_chunk_profile, key.track.rendition}, key.index})
+             : get_relative_path(key);
 }
 
 SegmentFiles::FileStatus query_file_status(const fs::path& path) {
@@ -147,7 +151,7 @@ void SegmentFiles::clean_film(const FilmListing& listing) const {
     ::unlink(path.c_str());
   }
   for (const TrackKey& track : listing.tracks) {
-    const fs::path root = get_root(track);
+    const fs::path root = data_directory_ / get_root_name(track);
     for (fs::path empty = root / get_relative_path(track); empty != root && ::rmdir(empty.c_str()) == 0;) {
       empty = empty.parent_path();
     }
@@ -209,10 +213,8 @@ bool SegmentFiles::detect_damage(const fs::path& path, const std::string& name, 
   return false;
 }
 
-fs::path SegmentFiles::get_path(const SegmentKey& key) const { return get_root(key.track) / get_relative_path(key); }
-
-fs::path SegmentFiles::get_root(const TrackKey& track) const {
-  return data_directory_ / (is_source_track(track) ? source_root_name : segment_root_name);
+std::string SegmentFiles::format_path(const SegmentKey& key) const {
+  return fmt::format(FMT_COMPILE("{}{}/{}"), path_prefix_, get_root_name(key.track), get_relative_path(key));
 }
 
 void presave_segment(const fs::path& data_directory, const SegmentKey& key, Bytes bytes) {

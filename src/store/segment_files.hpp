@@ -86,14 +86,16 @@ class SegmentFiles {
   void verify_segment(const SegmentKey& key, StoreVerification& result) const;
   void verify_metadata(const std::filesystem::path& path, const std::string& name, StoreVerification& result) const;
 
-  std::filesystem::path get_path(const SegmentKey& key) const;
+  std::filesystem::path get_path(const SegmentKey& key) const { return format_path(key); }
+  /// Returns get_path() without the cost of parsing it into components.
+  std::string format_path(const SegmentKey& key) const;
 
  private:
-  std::filesystem::path get_root(const TrackKey& track) const;
   /// Returns whether the file is damaged, and adds any other problem to `result`.
   bool detect_damage(const std::filesystem::path& path, const std::string& name, StoreVerification& result) const;
 
   std::filesystem::path data_directory_;
+  std::string path_prefix_ = data_directory_ / "";
   Disk* disk_;
 };
 

@@ -48,7 +48,7 @@ Task<> SegmentStore::lock_and_save(SegmentKey key, ChecksummedBytes segment, Ori
   const Subscription permit = co_await (origin == Origin::encoded ? encoded_writers_ : copy_writers_).acquire();
   Subscription reservation;
   try {
-    if (reads_.is_hung(files_.get_path(key))) {
+    if (reads_.is_hung(files_.format_path(key))) {
       // The write would read the old file's header, and then hold up all other writes.
       std::rethrow_exception(HangDetector::make_hang_error());
     }
@@ -109,7 +109,7 @@ Task<> SegmentStore::write_segment(SegmentKey key, ChecksummedBytes segment) {
 }
 
 Task<std::optional<ChecksummedBytes>> SegmentStore::read_file(const SegmentKey& key) {
-  return reads_.run_read(files_.get_path(key),
+  return reads_.run_read(files_.format_path(key),
                          [this, key](ReadRunner::Progress&) { return files_.read_existing_segment(key); });
 }
 

@@ -35,7 +35,7 @@ Task<> SourceStore::lock_and_save(SegmentKey key, ChecksummedBytes chunk) {
   const Subscription permit = co_await writers_.acquire();
   Subscription reservation;
   try {
-    if (monitor_.get_reads().is_hung(files_.get_chunk_files().get_path(key))) {
+    if (monitor_.get_reads().is_hung(files_.get_chunk_files().format_path(key))) {
       // The write would read the old file's header, and then hold up other writes.
       std::rethrow_exception(HangDetector::make_hang_error());
     }
@@ -85,7 +85,7 @@ Task<std::optional<ChecksummedBytes>> SourceStore::read_chunk(SegmentKey key) {
 Task<std::optional<ChecksummedBytes>> SourceStore::read_file(const SegmentKey& key) {
   const SegmentFiles& files = files_.get_chunk_files();
   return monitor_.get_reads().run_read(
-      files.get_path(key), [&files, key](ReadRunner::Progress&) { return files.read_existing_segment(key); });
+      files.format_path(key), [&files, key](ReadRunner::Progress&) { return files.read_existing_segment(key); });
 }
 
 Task<std::optional<ChecksummedBytes>> SourceStore::lock_and_verify(SegmentKey key) {
