@@ -37,9 +37,8 @@ double get_decoding_cost(const FilmInfo& film, std::int64_t byte_divisor) {
 /// Returns the cost of the video `rendition` without decoding and audio.
 double get_output_cost(const FilmInfo& film, const RenditionId& rendition) {
   double cost = get_rendition_cost(rendition).encoding_cost;
-  const Rendition* source = film.find_rendition(source_rendition);
   const Rendition* output = film.find_rendition(rendition);
-  if (source != nullptr && output != nullptr && output != source && source->video_range != VideoRange::sdr) {
+  if (output != nullptr && output->is_transcode() && film.get_hdr_format() != HdrFormat::none) {
     cost += tone_mapping_cost * output->width * output->height / full_hd_pixel_count;
   }
   return cost;
