@@ -16,6 +16,8 @@ AUDIO_RENDITION = "audio-0"
 BOX_HEADER = struct.Struct(">I4s")
 # Stalls are measured over the first segment and its successors.
 PLAYED_SEGMENT_COUNT = 3
+# docs/api.md tells a player to begin with 0.25 s of media.
+START_FRAME_COUNT = FRAME_RATE // 4
 IDLE_INTERVAL_S = 0.05
 
 
@@ -33,8 +35,12 @@ class Wait:
     first_fragment_s: float
     # Until the fragment that contains the target frame.
     playable_s: float
+    # Until START_FRAME_COUNT frames from the target on.
+    buffered_s: float
     last_byte_s: float
+    # The longest lateness of a frame, if playback begins at playable_s or at buffered_s.
     stall_s: float
+    buffered_stall_s: float
 
 
 class Viewer:
@@ -108,9 +114,11 @@ class Viewer:
             for _ in range(sample_count)
         ]
         played_s = arrivals_s[frame - self.first_frames[index] :]
-        stall_s = max(arrival_s - played_s[0] - offset / FRAME_RATE for offset, arrival_s in enumerate(played_s))
+        playable_s, buffered_s = played_s[0], played_s[START_FRAME_COUNT - 1]
+        safe_start_s = max(arrival_s - offset / FRAME_RATE for offset, arrival_s in enumerate(played_s))
+        stalls_s = safe_start_s - playable_s, max(safe_start_s - buffered_s, 0)
         last_byte_s = arrivals_s[self.first_frames[index + 1] - self.first_frames[index] - 1]
-        return Wait(arrivals_s[0], played_s[0], last_byte_s, stall_s), videos[0].body
+        return Wait(arrivals_s[0], playable_s, buffered_s, last_byte_s, *stalls_s), videos[0].body
 
     def download_start(self, frame_count: int) -> bytes:
         """Return the init segment and the segments that end within frame_count frames."""

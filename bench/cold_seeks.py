@@ -130,12 +130,13 @@ def format_summary(samples: list[Sample]) -> str:
         return sorted(sample[key] for sample in samples if key in sample)
 
     parts = [f"n={len(list_values('last_byte_s'))}"]
-    for key in ("first_fragment_s", "playable_s", "last_byte_s"):
+    for key in ("first_fragment_s", "playable_s", "buffered_s", "last_byte_s"):
         if values := list_values(key):
             p50_ms, p99_ms = (1000 * values[math.ceil(rank * len(values)) - 1] for rank in (0.5, 0.99))
             parts.append(f"{key.removesuffix('_s')} {p50_ms:.0f}/{p99_ms:.0f}")
-    if stalls_s := list_values("stall_s"):
-        parts.append(f"{sum(stall_s > 0 for stall_s in stalls_s)} stalls, at most {1000 * stalls_s[-1]:.0f}")
+    for key in ("stall_s", "buffered_stall_s"):
+        if values := list_values(key):
+            parts.append(f"{sum(value > 0 for value in values)} {key.removesuffix('_s')}s to {1000 * values[-1]:.0f}")
     for key in ("psnr_db", "kbit_s"):
         if values := list_values(key):
             parts.append(f"{key} {sum(values) / len(values):.2f}")

@@ -15,10 +15,12 @@ constexpr double max_heartbeat_error_s = 0.25;
 constexpr double switch_lead_s = 4;
 /// The shipped player avoids a refused rendition for this long.
 constexpr Duration fallback_duration = 60s;
-/// The shipped player asks for a streamed response if its buffer lasts less than this.
+/// The shipped player asks for a streamed response if its buffer lasts less than this, and for a manual switch.
 constexpr double streaming_buffer_s = 2;
 /// A browser begins to play once it has this much media after the playhead.
-constexpr double min_playable_s = 0.2;
+constexpr double min_playable_s = 0.25;
+/// A fragment ends at a whole byte, which in a scaled run is up to a few milliseconds.
+constexpr double rounding_error_s = 0.01;
 const Action exact_start;
 
 /// 0 is the highest quality.
@@ -313,7 +315,7 @@ Player::BufferedSegment Player::describe_fetched_segment() const {
 
 PlayerClient::ProgressHandler Player::make_progress_handler() {
   const double start_s = film_.timeline.get_segment_start_s(get_buffer_end());
-  if (rendition_.value == source_rendition_name || start_s - position_s_ >= streaming_buffer_s * rate_) {
+  if (rendition_.value == source_rendition_name || (!wait_ && start_s - position_s_ >= streaming_buffer_s * rate_)) {
     return nullptr;
   }
   const double duration_s = film_.timeline.get_segment_start_s(get_buffer_end() + 1) - start_s;
@@ -330,7 +332,7 @@ void Player::record_streamed_media(double end_s) {
   update_position();
   streamed_end_s_ = std::max(streamed_end_s_, end_s);
   const double needed_s = std::max(position_s_, film_.timeline.get_segment_start_s(get_buffer_end()));
-  const bool is_playable = streamed_end_s_ >= needed_s + min_playable_s;
+  const bool is_playable = streamed_end_s_ + rounding_error_s >= needed_s + min_playable_s;
   if (wait_ && is_playable) {
     wait_->fields["is_streamed"] = true;
     finish_wait(true);

@@ -11,6 +11,8 @@ namespace playhead {
 namespace {
 
 constexpr int fragments_per_second = 4;
+/// A viewer may be waiting for each fragment of a transcode; see journal/streamed-fragments.md.
+constexpr int transcoded_fragments_per_second = 8;
 /// Keeps the sequence numbers of fragments ascending across segments, which have a few dozen at most.
 constexpr std::int64_t sequence_numbers_per_segment = 256;
 struct Fragment {
@@ -193,7 +195,7 @@ Bytes write_audio_segment(SegmentIndex index, std::span<const Mp4Sample> samples
 }
 
 std::int64_t count_fragment_frames(int timescale, std::int64_t frame_duration) {
-  return std::max((timescale / fragments_per_second + frame_duration - 1) / frame_duration, 1L);
+  return std::max((timescale / transcoded_fragments_per_second + frame_duration - 1) / frame_duration, 1L);
 }
 
 Bytes write_video_fragment(SegmentIndex index, std::int64_t fragment_index, std::span<const Mp4Sample> samples) {

@@ -33,7 +33,7 @@ Bytes edit_init_segment(const Bytes& init_segment, std::string_view type, std::s
 /// `samples` are in decoding order. Their decoding times begin at the earliest presentation time, so composition
 /// offsets can be negative.
 Bytes write_audio_segment(SegmentIndex index, std::span<const Mp4Sample> samples);
-/// Video has fragments of about 0.25 s, so that a player can show the first while the others arrive.
+/// A transcode has fragments of about 0.125 s, so that a player can show the first while the others arrive.
 std::int64_t count_fragment_frames(int timescale, std::int64_t frame_duration);
 /// Returns one fragment of a transcoded segment. `fragment_index` counts from the start of that segment.
 Bytes write_video_fragment(SegmentIndex index, std::int64_t fragment_index, std::span<const Mp4Sample> samples);

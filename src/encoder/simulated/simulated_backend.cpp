@@ -19,7 +19,7 @@ constexpr std::int64_t read_size = 256 << 10;
 /// The longest time for which each thread works without checking for cancellation.
 constexpr Duration cancellation_interval = 10ms;
 /// As in the x264 back end.
-constexpr double fragment_duration_s = 0.25;
+constexpr double fragment_duration_s = 0.125;
 /// The decoder's lead, x264's lookahead and its frame threads have spent the cost of this many further frames when a
 /// frame leaves the encoder; see journal/streamed-fragments.md.
 constexpr std::int64_t pipeline_frame_count = 6;

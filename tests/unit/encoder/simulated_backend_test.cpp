@@ -72,7 +72,7 @@ TEST_F(SimulatedBackendTest, EachFragmentIsReportedSixFramesAfterItsOwn) {
   EXPECT_TRUE(fragments.bytes == encode_cold(3, high).view());
   const SegmentCost cost = compute_cost(3, {high});
   std::vector<double> expected_s;
-  for (const double frame_count : {12, 18, 24, 30, 36, 42, 48, 48}) {
+  for (const double frame_count : {9, 12, 15, 18, 21, 24, 27, 30, 33, 36, 39, 42, 45, 48, 48, 48}) {
     expected_s.push_back(cost.start_s + cost.preroll_s + cost.frames_s * frame_count / 48);
   }
   EXPECT_THAT(fragments.costs_s, testing::Pointwise(testing::DoubleNear(1e-3), expected_s));

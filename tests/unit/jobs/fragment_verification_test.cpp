@@ -17,7 +17,7 @@ struct FragmentVerificationTest : JobQueueTest {
     for (const auto& [rendition, expected] : encode_reference(film.content, index)) {
       EXPECT_TRUE(streamed[rendition] == expected.view()) << rendition.value;
     }
-    EXPECT_EQ(fragment_count, 9) << "eight of the video and one of the audio";
+    EXPECT_EQ(fragment_count, 17) << "16 of the video and one of the audio";
   }
 
   std::map<RenditionId, std::string> streamed;
@@ -42,7 +42,7 @@ TEST_F(FragmentVerificationTest, NoFragmentLeavesBeforeEveryReadIsVerified) {
   EXPECT_EQ(fragment_count, 0);
 
   source->verify_range(get_range(1));
-  wait_until([&] { return fragment_count == 9; });
+  wait_until([&] { return fragment_count == 17; });
   expect_reference_streamed(1);
 }
 

@@ -31,7 +31,7 @@ std::vector<Bytes> encode_fragments(const std::filesystem::path& path) {
     joined += fragment.view();
   }
   EXPECT_TRUE(joined == segment.view());
-  EXPECT_EQ(recorder.fragments.size(), 8);
+  EXPECT_EQ(recorder.fragments.size(), 16);
   EXPECT_LE(8.0 * static_cast<double>(segment.size()) / 2,
             peak_bit_rate_factor * static_cast<double>(film.media.info.get_rendition(video_rendition).bits_per_second));
   return recorder.fragments;
@@ -47,7 +47,7 @@ TEST(FinalFragmentsTest, AFurtherPassContinuesTheReportedFragments) {
   // The noise begins too late for the rate controller.
   const std::filesystem::path noisy_path = generate_clip("noisy.mkv", "noise=alls=100:allf=t:enable='gte(n,38)'");
   const std::vector<Bytes> noisy = encode_fragments(noisy_path);
-  EXPECT_TRUE(std::equal(clean.begin(), clean.begin() + 5, noisy.begin()));
+  EXPECT_TRUE(std::equal(clean.begin(), clean.begin() + 10, noisy.begin()));
 
   std::string output(IndexedFilm(noisy_path).join_segments({}, video_rendition));
   for (const Bytes& fragment : noisy) {
@@ -79,7 +79,7 @@ TEST(FinalFragmentsTest, DamageReplacesNoReportedFragment) {
   write_file(path, content);
 
   const std::vector<Bytes> damaged = encode_fragments(path);
-  EXPECT_TRUE(std::equal(intact.begin(), intact.begin() + 4, damaged.begin()));
+  EXPECT_TRUE(std::equal(intact.begin(), intact.begin() + 8, damaged.begin()));
   EXPECT_FALSE(damaged == intact);
 }
 

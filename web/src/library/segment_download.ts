@@ -25,6 +25,8 @@ export class SegmentDownload {
   remainingCount = Infinity;
   /** The first fragments of such a segment may have arrived. */
   isDamaged = false;
+  /** Whether the rest of the segment depends on its encoder. */
+  isBeingEncoded = false;
   readonly #signal: AbortSignal;
   readonly #completion: Promise<true>;
   #onChunk?: (isComplete: false) => void;
@@ -55,7 +57,7 @@ export class SegmentDownload {
       await viewing.streamResource(
         { ...request, path: `${rendition}/${index}.m4s` },
         this.#signal,
-        (chunk, remainingCount) => {
+        (chunk, remainingCount, isStreamed) => {
           if (header) {
             chunk = header = concatenateBytes([header, chunk]);
             if (header.length < BOX_HEADER_SIZE) {
@@ -67,6 +69,7 @@ export class SegmentDownload {
           this.chunks.push(chunk);
           expectedCount -= chunk.length;
           this.remainingCount = remainingCount ?? expectedCount;
+          this.isBeingEncoded = isStreamed;
           this.#onChunk?.(false);
         },
       );
@@ -76,6 +79,7 @@ export class SegmentDownload {
       }
       this.isDamaged = true;
     }
+    this.isBeingEncoded = false;
     return true;
   }
 }

@@ -21,6 +21,8 @@ const LEAD_IN_S = 0.025;
  * such a response measures the link.
  */
 const STREAMING_HORIZON_S = 2;
+/** An encoder has spent at least this share of a segment's time when it sends the first fragment. */
+const FIRST_FRAGMENT_SHARE = 1 / 3;
 const REFUSAL_REMINDER_MS = 5000;
 
 export interface LoaderOwner {
@@ -177,9 +179,7 @@ export class SegmentLoader {
 
   #startDownload(rendition: string, index: number, offset: number, signal: AbortSignal): SegmentDownload {
     const leadS = this.#timeline.getStartS(index) - this.#owner.getPosition().positionS;
-    // A takeover discards media that could be played, so it must not depend on the encoder's next fragment.
-    const acceptsFragments =
-      leadS < STREAMING_HORIZON_S && rendition !== SOURCE_RENDITION && !this.takeover && !isWebKit();
+    const acceptsFragments = leadS < STREAMING_HORIZON_S && rendition !== SOURCE_RENDITION && !isWebKit();
     const expectedSize = (this.#owner.getBitsPerSecond(rendition) * this.#timeline.getDurationS(index)) / 8;
     return new SegmentDownload(this.#viewing, { rendition, index, offset, acceptsFragments, expectedSize }, signal);
   }
@@ -263,7 +263,7 @@ export class SegmentLoader {
     const { rendition } = takeover;
     const initSegment = this.#viewing.fetchInitSegment(rendition);
     let downloads: SegmentDownload[] = [];
-    let [firstIndex, fetchDurationS] = [takeover.index, 0];
+    let [firstIndex, fetchDurationS, startedAtMs] = [takeover.index, 0, 0];
     for (;;) {
       signal.throwIfAborted();
       const index = this.#findTakeoverIndex(takeover);
@@ -286,12 +286,18 @@ export class SegmentLoader {
         this.run.replaceFrom(firstIndex, rendition);
         break;
       }
-      await downloads.at(-1)?.waitUntil(() => false);
-      const [download, startedAtMs] = [this.#startDownload(rendition, endIndex, 0, signal), performance.now()];
-      await this.#waitUntilPlayable(download, endIndex);
-      await initSegment;
-      downloads.push(download);
-      fetchDurationS = (performance.now() - startedAtMs) / 1000;
+      const latest = downloads.at(-1);
+      const wasEstimated = latest?.isBeingEncoded;
+      await latest?.waitUntil(() => false);
+      if (!wasEstimated) {
+        startedAtMs = performance.now();
+        const download = this.#startDownload(rendition, endIndex, 0, signal);
+        await this.#waitUntilPlayable(download, endIndex);
+        await initSegment;
+        downloads.push(download);
+      }
+      const share = downloads.at(-1)?.isBeingEncoded ? FIRST_FRAGMENT_SHARE : 1;
+      fetchDurationS = (performance.now() - startedAtMs) / 1000 / share;
     }
     this.takeover = undefined;
     this.#owner.onProgress();

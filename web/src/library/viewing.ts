@@ -51,7 +51,7 @@ export interface ResourceRequest {
 }
 
 /** Gets the next bytes of a resource, and the number of those that are still to come if the response has a length. */
-export type ChunkHandler = (chunk: Bytes, remainingCount?: number) => void;
+export type ChunkHandler = (chunk: Bytes, remainingCount: number | undefined, isStreamed: boolean) => void;
 
 export interface ViewingOptions {
   fleet: FleetClient;
@@ -290,7 +290,7 @@ export class Viewing {
           if (isMeasured) {
             this.#options.onTransfer(transfer);
           }
-          onChunk(newBytes, length === null ? undefined : progress.size - offset);
+          onChunk(newBytes, length === null ? undefined : progress.size - offset, isStreamed);
         },
       });
       await response.body?.pipeTo(sink);
