@@ -63,6 +63,7 @@ class PlacementCheck : public Observer {
       pending_events_.push_back(event.fields);
       pending_events_.back()["is_new_loss"] = record_new_loss(event, context);
     } else if (event.name == "run_dispatched" || event.name == "segment_verified" ||
+               (event.name == "job_failed" && event.fields.contains("index")) ||
                ((event.name == "segment_encoded" || event.name == "segment_abandoned") && event.is_transcoding())) {
       pending_events_.push_back(event.fields);
     } else if (event.name == "segment_begun" && event.is_transcoding()) {
@@ -187,6 +188,11 @@ class PlacementCheck : public Observer {
         observe_begin(event, context);
       } else if (event.name == "segment_verified") {
         observe_verification(event, context);
+      } else if (event.name == "job_failed") {
+        // A slow disk fails a job after its segment has been encoded.
+        if (context.faults.is_host_touched(event.get_host(), {event.time, 0})) {
+          runs_.set_repeatable(event.get_segment(), true);
+        }
       } else {
         observe_end(event, context);
       }

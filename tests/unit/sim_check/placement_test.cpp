@@ -441,6 +441,18 @@ TEST_F(FaultScopeTest, AFailedJobOfASlowHostIsACauseOnlyForItsRenditionAndAtOnce
   EXPECT_THAT(count_violations(), IsEmpty());
 }
 
+TEST_F(FaultScopeTest, ASegmentIsRepeatedOnlyIfItsJobHasFailedOnASlowHost) {
+  encode_segment(19, 100, {{"run_id", "b"}, {"host_index", 1}});
+  add_event(19.6, "job_failed", {{"host_index", 1}, {"index", 101}});
+  encode_segment(20, 100, {{"run_id", "b"}, {"host_index", 1}});
+  add_event(19.6, "job_failed", {{"host_index", 3}, {"index", 100}});
+  add_fault(10, 100, "slow_host", {{"host_index", 1}, {"cause", "disk"}});
+  expect_violation("went back");
+
+  add_event(19.6, "job_failed", {{"host_index", 1}, {"index", 100}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+}
+
 TEST_F(FaultScopeTest, OneThrottlingPermitsOneMove) {
   add_statement(10, {{"state", "waiting"}});
   add_event(12, "run_throttled", {{"run_id", "a"}});
