@@ -38,8 +38,8 @@ void add_site_problems(const Membership& membership, HealthReport& report) {
         {ProblemKind::site_silent,
          HostId(site),
          {},
-         "most of its hosts are lost; their copies are not replaced until cluster.site_repair_delay_s has "
-         "passed or the hosts are forgotten"});
+         "most of its hosts are lost; unless a film has only one copy left, their copies are not replaced until "
+         "cluster.site_repair_delay_s has passed or the hosts are forgotten"});
   }
   const auto hosts = std::views::values(membership.get_hosts());
   const bool has_sites = std::ranges::any_of(hosts, [](const HostInfo& host) { return !host.site.empty(); });
