@@ -1,4 +1,4 @@
-"""Measures the memory with which two hosts add, keep, seek in and repair one very large film.
+"""Measures the memory with which two hosts add, keep, seek in, scan and repair one very large film.
 
     PYTHONPATH=bench:tests/system python3 bench/large_film.py --size-gb 80
 
@@ -19,6 +19,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
+from typing import Any
 
 import psutil
 from harness import Environment, Host, run_command, wait_until
@@ -164,7 +165,7 @@ def main() -> None:
         environment.processes.append(swarm)
         swarm.spawn()
         wait_until(swarm.is_ready, "the torrent", TIMEOUT_S)
-        config = {"encoder.backend": "x264", "log_level": "info", "source.keep": None, "encoder.scan_delay_s": 86400}
+        config = {"encoder.backend": "x264", "log_level": "info", "source.keep": None, "encoder.scan_delay_s": 1}
         rates = dict.fromkeys(["source.bytes_per_second", "cluster.repair_bytes_per_second"], options.bytes_per_second)
         cluster = environment.start_cluster(
             2, config | rates | {"store.quota_bytes": 2 * path.stat().st_size + 10**9}
@@ -173,12 +174,12 @@ def main() -> None:
         deallocator = threading.Thread(target=deallocate_zeros, args=(hosts, stop))
         deallocator.start()
 
-        def wait_until_kept() -> None:
-            def is_kept() -> bool:
-                time.sleep(1)
-                return bool(hosts[0].call_api("GET", f"/v1/films/{film_id}")["source"]["state"] == "kept")
+        def poll_film() -> dict[str, Any]:
+            time.sleep(1)
+            return hosts[0].call_api("GET", f"/v1/films/{film_id}")
 
-            wait_until(is_kept, "the film to be kept", TIMEOUT_S)
+        def wait_until_kept() -> None:
+            wait_until(lambda: bool(poll_film()["source"]["state"] == "kept"), "the film to be kept", TIMEOUT_S)
 
         try:
             with measure_phase(f"add {path.stat().st_size / 1e9:.1f} GB", hosts):
@@ -188,6 +189,8 @@ def main() -> None:
             swarm.kill()
             with measure_phase(f"{options.seek_count} seeks", hosts):
                 seek_in_film(hosts[0], film_id, interval_count, options.seek_count)
+            with measure_phase("the rest of the scan", hosts):
+                wait_until(lambda: bool(poll_film()["index_state"] == "confirmed"), "the scan", TIMEOUT_S)
             hosts[1].stop()
             shutil.rmtree(hosts[1].data_directory / "source-replicas")
             hosts[1].start()

@@ -27,10 +27,12 @@ from urllib.parse import urlsplit
 import psutil
 from harness import Environment, Host, run_command, wait_until
 from real_swarm.report import describe_samples
+from serve_throughput import start_nginx
 
 BUFFER_S = 10
 HEARTBEAT_INTERVAL_S = 5
 CLIP_DURATION_S = 20
+RANGE_SIZE = 1 << 20
 CLIP_OPTIONS = {
     "sdr": "-i testsrc2=s=1920x800:r=24,noise=c0s=9:c0f=t -c:v libx264 -preset superfast -b:v 7400k -g 96",
     "hdr": "-i testsrc2=s=3840x2160:r=24,noise=c0s=9:c0f=t -c:v libx265 -preset ultrafast -b:v 20M -g 48"
@@ -232,6 +234,18 @@ def measure_stream_copy(film: Path, duration_s: float) -> None:
     print(f"ffmpeg -c copy, core-seconds per film second: {cpu_s / duration_s:.4f}")
 
 
+def measure_file_server(environment: Environment, film: Path, duration_s: float) -> None:
+    """Fetch the film's file from nginx in ranges of the size of a segment."""
+    connection = http.client.HTTPConnection(urlsplit(start_nginx(environment, film.resolve().parent, 1)).netloc)
+    for offset in range(0, film.stat().st_size, RANGE_SIZE):
+        connection.request("GET", f"/{film.name}", headers={"Range": f"bytes={offset}-{offset + RANGE_SIZE - 1}"})
+        response = connection.getresponse()
+        if not response.read() or response.status != 206:
+            raise RuntimeError(f"nginx answered offset {offset} with status {response.status}")
+    cpu_s = sum(sum(child.cpu_times()[:2]) for child in environment.processes[-1].list_children())
+    print(f"nginx, core-seconds per film second: {cpu_s / duration_s:.4f}")
+
+
 def main() -> None:
     cores = sorted(os.sched_getaffinity(0))
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
@@ -263,6 +277,7 @@ def main() -> None:
         if options.viewer_count:
             measure_viewers(host, stream, options)
             measure_stream_copy(options.film, stream.starts_s[-1])
+            measure_file_server(environment, options.film, stream.starts_s[-1])
         if options.idle:
             print("finished idle tasks:", *(event["task"] for event in host.list_events("idle_task_finished")))
 
