@@ -46,7 +46,7 @@ def test_fleet_is_set_up_by_copying_the_commands(environment, sample_film, tmp_p
         (tmp_path / "bin" / name).write_text(f"#!/bin/bash -e\n{body}\n")
         (tmp_path / "bin" / name).chmod(0o755)
     (tmp_path / "build/bin").symlink_to(get_binary("playhead").parent)
-    (tmp_path / "dist/playhead_0.3.0_amd64.deb").touch()
+    (tmp_path / "dist/playhead_0.4.0_amd64.deb").touch()
     (tmp_path / "film.torrent").symlink_to(environment.start_swarm(sample_film.path).torrent_path)
     variables = [
         f"PATH={tmp_path}/bin:{tmp_path}/build/bin:{os.environ['PATH']}",
