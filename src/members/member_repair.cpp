@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "members/member_hosts.hpp"
 #include "members/member_protocol.hpp"
 
 namespace playhead {
@@ -33,7 +34,7 @@ Task<std::int64_t> MemberRepair::hand_over_shards() {
 
 MemberRepair::Replicas MemberRepair::find_replicas(int shard, std::size_t count) const {
   Replicas replicas;
-  for (const HostId& host : hosts_.rank_reachable_storage_hosts(get_shard_placement_key(shard), count)) {
+  for (const HostId& host : rank_reachable_member_hosts(hosts_, shard, count)) {
     if (!hosts_.get_hosts().at(host).is_draining) {
       replicas[host] = hosts_.is_local(host) ? 0 : hosts_.get_incarnation(host);
     }

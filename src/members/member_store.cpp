@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "members/member_hosts.hpp"
+
 namespace playhead {
 namespace {
 
@@ -13,6 +15,9 @@ constexpr Duration call_timeout = 3s;
 constexpr Duration shard_call_timeout = 20s;
 /// More than a member's write has. Only a repair has further keys, and ignores the reply.
 constexpr std::size_t max_checked_key_count = 8;
+/// A host that has refused a call is suspected only once it has refused a probe too.
+constexpr Duration suspicion_timeout = 300ms;
+constexpr Duration suspicion_poll_interval = 20ms;
 constexpr Duration drain_retry_interval = 200ms;
 /// For this long after its start, a host assumes that the hosts which have stopped are only slow to start again.
 constexpr Duration fleet_start_duration = 5min;
@@ -121,9 +126,6 @@ Task<> MemberStore::drain(Duration timeout) {
   try {
     while (co_await start_task(loop_, repair_.hand_over_shards()).get(deadline) > 0) {
       co_await loop_.sleep_for(drain_retry_interval);
-      if (hosts_.has_previous_release()) {
-        break;
-      }
     }
   } catch (const std::runtime_error& exception) {
     log_warning("member_state_not_handed_over", {{"reason", exception.what()}});
@@ -133,8 +135,7 @@ Task<> MemberStore::drain(Duration timeout) {
 Task<Fields> MemberStore::read_fields(FieldQuery query) {
   ReadReplies replies = co_await read_from_first_hosts(query);
   if (!has_established_copy(replies)) {
-    std::vector<HostId> others =
-        hosts_.rank_reachable_storage_hosts(get_shard_placement_key(query.shard), searched_host_count);
+    std::vector<HostId> others = rank_reachable_member_hosts(hosts_, query.shard, searched_host_count);
     for (const HostId& host : hosts_.get_summary().get_draining_hosts()) {
       if (others.size() < 2 * searched_host_count) {
         others.push_back(host);
@@ -169,22 +170,31 @@ Task<Fields> MemberStore::read_fields(FieldQuery query) {
 }
 
 Task<MemberStore::ReadReplies> MemberStore::read_from_first_hosts(FieldQuery query) {
-  const std::string key = get_shard_placement_key(query.shard);
   // Two hosts have each confirmed write, so one reply may be missing. A small fleet may have had only one host.
   const auto is_sufficient = [](const ReadReplies& replies) {
     return replies.size() + 1 >= read_host_count && has_established_copy(replies);
   };
   for (std::vector<HostId> failed_targets;;) {
-    const std::vector<HostId> targets = hosts_.rank_reachable_storage_hosts(key, read_host_count);
+    const std::vector<HostId> targets = co_await rank_other_targets(query.shard, read_host_count, failed_targets);
     if (targets == failed_targets) {
       throw Error(ErrorCode::no_quorum, "too few of the hosts that store the member's state answer");
     }
     ReadReplies replies = co_await call_hosts(loop_, hosts_, targets, read_fields_method, query,
                                               get_call_options(query.prefix.empty()), is_sufficient);
-    if (replies.size() >= std::max(targets.size() - 1, get_quorum_size(key))) {
+    if (replies.size() >= std::max(targets.size() - 1, get_quorum_size(query.shard))) {
       co_return replies;
     }
     failed_targets = targets;
+  }
+}
+
+Task<std::vector<HostId>> MemberStore::rank_other_targets(int shard, std::size_t count,
+                                                          const std::vector<HostId>& failed_targets) {
+  for (const TimePoint deadline = loop_.now() + suspicion_timeout;; co_await loop_.sleep_for(suspicion_poll_interval)) {
+    if (std::vector<HostId> targets = rank_reachable_member_hosts(hosts_, shard, count);
+        targets != failed_targets || loop_.now() >= deadline) {
+      co_return targets;
+    }
   }
 }
 
@@ -197,15 +207,15 @@ bool MemberStore::may_lack_shards() const {
 }
 
 Task<Timestamp> MemberStore::replicate_update(WithPayload<FieldUpdate> update) {
-  const std::string key = get_shard_placement_key(update.body.shard);
+  const int shard = update.body.shard;
   for (std::vector<HostId> failed_targets;;) {
-    const std::vector<HostId> targets = hosts_.rank_reachable_storage_hosts(key, member_replica_count);
+    const std::vector<HostId> targets = co_await rank_other_targets(shard, member_replica_count, failed_targets);
     if (targets == failed_targets) {
       throw Error(ErrorCode::no_quorum, "too few hosts have stored the change of the member's state");
     }
     const auto is_confirmed = [&](const std::map<HostId, Timestamp>& replies) {
       const auto hosts = std::views::keys(replies);
-      return replies.size() >= get_quorum_size(key) &&
+      return replies.size() >= get_quorum_size(shard) &&
              count_sites({hosts.begin(), hosts.end()}) >= std::min(count_sites(targets), 2UL);
     };
     const auto replies = co_await call_hosts(loop_, hosts_, targets, join_fields_method, update,
@@ -217,8 +227,8 @@ Task<Timestamp> MemberStore::replicate_update(WithPayload<FieldUpdate> update) {
   }
 }
 
-std::size_t MemberStore::get_quorum_size(const std::string& placement_key) const {
-  return hosts_.rank_storage_hosts(placement_key, 2).size();
+std::size_t MemberStore::get_quorum_size(int shard) const {
+  return rank_registered_member_hosts(hosts_, shard, 2).size();
 }
 
 std::size_t MemberStore::count_sites(const std::vector<HostId>& hosts) const {

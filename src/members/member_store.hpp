@@ -36,11 +36,13 @@ class MemberStore {
 
   Task<Fields> read_fields(FieldQuery query);
   Task<ReadReplies> read_from_first_hosts(FieldQuery query);
+  /// Returns the first `count` hosts of `shard`. If they are `failed_targets`, it waits a moment for that to change.
+  Task<std::vector<HostId>> rank_other_targets(int shard, std::size_t count, const std::vector<HostId>& failed_targets);
   /// Returns whether so many hosts are absent that they may have had every copy of a shard.
   bool may_lack_shards() const;
   /// Returns the latest timestamp that the hosts have for the keys of `update`.
   Task<Timestamp> replicate_update(WithPayload<FieldUpdate> update);
-  std::size_t get_quorum_size(const std::string& placement_key) const;
+  std::size_t get_quorum_size(int shard) const;
   std::size_t count_sites(const std::vector<HostId>& hosts) const;
 
   Task<WithPayload<bool>> serve_read(FieldQuery query);

@@ -156,6 +156,23 @@ TEST_F(MemberStoreTest, ReadsFindRecordsAtOnceAfterGrowthAndTheOldCopiesAreDelet
   EXPECT_THAT(list_wrong_records(7), IsEmpty());
 }
 
+TEST_F(MemberStoreTest, EveryStepOfARollingUpgradeAcceptsAndKeepsWrites) {
+  constexpr int host_count = 8;
+  fleet_version = 0;
+  start_hosts(host_count);
+  fleet_version = current_fleet_version;
+  for (int number = 0; number < host_count; ++number) {
+    kill_host(number);
+    start(number);
+    time.advance(5s);
+    ASSERT_THAT(list_wrong_records(number), IsEmpty());
+    write_records(number, 20 - number, number);
+    ASSERT_THAT(list_wrong_records(0), IsEmpty());
+  }
+  time.advance(2 * write_back_time);
+  EXPECT_THAT(list_all_holders(), Each(SizeIs(3)));
+}
+
 TEST_F(MemberStoreTest, HostsThatStopTogetherHandOverTheirRecords) {
   grow_to(10);
   write_records(0, 30, 1);

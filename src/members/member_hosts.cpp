@@ -1,0 +1,36 @@
+#include "members/member_hosts.hpp"
+
+#include "members/fields.hpp"
+
+namespace playhead {
+namespace {
+
+using RankingMethod = std::vector<HostId> (HostDirectory::*)(std::string_view, std::size_t) const;
+
+std::vector<HostId> rank_current_hosts(const HostDirectory& hosts, RankingMethod rank_hosts, int shard,
+                                       std::size_t count) {
+  const auto has_previous_release = [&hosts](const HostId& host) {
+    return hosts.get_hosts().at(host).fleet_version < current_fleet_version;
+  };
+  for (std::size_t ranked_count = count;; ranked_count *= 4) {
+    std::vector<HostId> ranking = (hosts.*rank_hosts)(get_shard_placement_key(shard), ranked_count);
+    const bool has_all_hosts = ranking.size() < ranked_count;
+    std::erase_if(ranking, has_previous_release);
+    if (ranking.size() >= count || has_all_hosts) {
+      ranking.resize(std::min(ranking.size(), count));
+      return ranking.empty() ? std::vector{hosts.get_local_host().id} : ranking;
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<HostId> rank_reachable_member_hosts(const HostDirectory& hosts, int shard, std::size_t count) {
+  return rank_current_hosts(hosts, &HostDirectory::rank_reachable_storage_hosts, shard, count);
+}
+
+std::vector<HostId> rank_registered_member_hosts(const HostDirectory& hosts, int shard, std::size_t count) {
+  return rank_current_hosts(hosts, &HostDirectory::rank_storage_hosts, shard, count);
+}
+
+}  // namespace playhead

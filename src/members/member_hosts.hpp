@@ -1,0 +1,13 @@
+#pragma once
+
+#include "cluster/membership/host_directory.hpp"
+
+// The storage order of a shard, without the hosts of the previous release, which store no members' state.
+namespace playhead {
+
+/// Like HostDirectory::rank_reachable_storage_hosts(). The result is never empty.
+std::vector<HostId> rank_reachable_member_hosts(const HostDirectory& hosts, int shard, std::size_t count);
+/// Like HostDirectory::rank_storage_hosts(). The result is never empty.
+std::vector<HostId> rank_registered_member_hosts(const HostDirectory& hosts, int shard, std::size_t count);
+
+}  // namespace playhead
