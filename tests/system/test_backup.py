@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import shutil
 import subprocess
 from contextlib import closing
 
@@ -126,14 +127,64 @@ def test_a_backup_of_a_rebuilt_fleet_keeps_removed_devices_and_progress(environm
     assert call_as_member(rebuilt, token, "GET", f"/v1/me/films/{film_id}")["position_s"] == 12
 
 
-def test_damaged_lists_stop_neither_a_restore_nor_the_next_backup(environment, host, film, tmp_path):
-    backup, film_id = tmp_path / "backup", add_file(host, film.path)
+def list_metadata_files(backup):
+    return [*backup.glob("*.jsonl"), *backup.glob("manifests/*")]
+
+
+def prepend_damaged_lines(path):
+    path.write_text("{damaged\n{}\n" + path.read_text())
+
+
+@pytest.fixture
+def backup_with_revocation(host, film, tmp_path):
+    """Return the backup's directory, its film's id, and the token of a revoked member."""
+    backup, film_id, token = (
+        tmp_path / "backup",
+        add_file(host, film.path),
+        host.make_token("viewer", "--member", "bob"),
+    )
+    call_as_member(host, token, "PUT", f"/v1/me/films/{film_id}", json={"position_s": 12})
+    host.call_api("POST", "/v1/revocations", json={"member": "bob"})
     get_output(run_on_host(host, "backup", backup))
-    for name in ("members", "revocations", "catalogue"):
-        (backup / f"{name}.jsonl").write_text("{damaged\n{}\n" + (backup / f"{name}.jsonl").read_text())
+    return backup, film_id, token
+
+
+@pytest.mark.parametrize(
+    "damage_file",
+    [prepend_damaged_lines, lambda path: flip_bit(path, 20), lambda path: path.write_text(""), os.unlink],
+    ids=["invalid lines", "a flipped bit", "empty", "missing"],
+)
+def test_damaged_lists_and_manifests_lose_nothing(environment, host, backup_with_revocation, damage_file):
+    backup, film_id, revoked_token = backup_with_revocation
+    for directory in (backup, backup / "copies"):
+        for path in list_metadata_files(directory):
+            damage_file(path)
+        other_host = environment.start_host()
+
+        assert get_output(run_on_host(other_host, "restore", backup)).startswith("1 films are kept")
+
+        assert get_status_code(other_host, revoked_token) == 401
+        new_token = host.make_token("viewer", "--member", "bob")
+        assert call_as_member(other_host, new_token, "GET", f"/v1/me/films/{film_id}")["position_s"] == 12
+        # This repairs the files, so that the next round has only the other damage.
+        assert "0.0 MB copied" in run_on_host(host, "backup", backup).stdout
+    check_sums(backup)
+
+
+def test_lists_that_are_damaged_and_have_no_copy_admit_no_revoked_member(environment, host, backup_with_revocation):
+    backup, film_id, revoked_token = backup_with_revocation
+    shutil.rmtree(backup / "copies")
+    revocations = (backup / "revocations.jsonl").read_text()
+    for path in backup.glob("*.jsonl"):
+        prepend_damaged_lines(path)
     other_host = environment.start_host()
+    result = run_on_host(other_host, "restore", backup)
+    assert result.returncode != 0 and "no film is restored" in result.stderr and not list_films(other_host)
+
+    (backup / "revocations.jsonl").write_text(revocations)
     assert run_on_host(other_host, "restore", backup).returncode == 1
     wait_for_state(other_host, film_id, "kept")
+    assert get_status_code(other_host, revoked_token) == 401
 
     (backup / f"manifests/{film_id}.json").write_text("{")
     assert run_on_host(host, "backup", backup).returncode == 1

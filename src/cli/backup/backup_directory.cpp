@@ -22,6 +22,9 @@ constexpr auto version_name = "playhead-backup";
 constexpr std::string_view version_content = "1\n";
 constexpr auto temporary_directory_name = "partial";
 constexpr auto manifest_directory_name = "manifests";
+constexpr auto copy_directory_name = "copies";
+/// A SHA-256 in hexadecimal, and a line feed.
+constexpr std::int64_t checksum_line_size = 65;
 /// With an id or an extension, a name stays within 255 bytes.
 constexpr std::size_t maximum_stem_size = 160;
 constexpr std::size_t maximum_extension_size = 10;
@@ -44,6 +47,34 @@ std::string make_safe_name(const fs::path& name) {
 
 fs::path get_manifest_path(const std::string& film) {
   return fs::path(manifest_directory_name) / check_file_name(film + ".json");
+}
+
+/// Returns the checksum line of the first `size` bytes of `file`.
+std::string compute_checksum_line(const LocalFile& file, std::int64_t size) {
+  return file.compute_sha256(size, [](std::int64_t) {}) + "\n";
+}
+
+struct InspectedFile {
+  /// That of the content.
+  std::int64_t size = 0;
+  std::string computed_checksum;
+  std::string stored_checksum;
+};
+
+/// Returns nullopt if `path` is missing or cannot be read.
+std::optional<InspectedFile> inspect_file(const fs::path& path, bool has_checksum_line) {
+  try {
+    const LocalFile file(path);
+    InspectedFile result{std::max<std::int64_t>(file.get_size() - (has_checksum_line ? checksum_line_size : 0), 0)};
+    result.computed_checksum = compute_checksum_line(file, result.size);
+    file.read_range(result.size, file.get_size() - result.size, result.stored_checksum);
+    return result;
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::io_error) {
+      throw;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -129,17 +160,52 @@ void BackupDirectory::write_file(const fs::path& relative_path, std::string_view
   commit_file(temporary_path, relative_path);
 }
 
+void BackupDirectory::commit_metadata(const fs::path& temporary_path, const fs::path& relative_path) const {
+  const fs::path copy_path = make_temporary_path();
+  const LocalFile content(temporary_path);
+  fs::copy_file(temporary_path, copy_path);
+  write_all(open_file(copy_path, O_WRONLY | O_APPEND).get(), compute_checksum_line(content, content.get_size()));
+  commit_file(copy_path, copy_directory_name / relative_path);
+  commit_file(temporary_path, relative_path);
+}
+
+std::optional<MetadataFile> BackupDirectory::find_metadata(const fs::path& relative_path) const {
+  const fs::path path = get_path(relative_path);
+  const fs::path copy_path = get_path(copy_directory_name / relative_path);
+  const std::optional<InspectedFile> original = inspect_file(path, false);
+  const std::optional<InspectedFile> copy = inspect_file(copy_path, true);
+  const bool is_original_intact = original && copy && original->computed_checksum == copy->stored_checksum;
+  const bool is_copy_intact = copy && copy->computed_checksum == copy->stored_checksum;
+  if (is_copy_intact && !is_original_intact) {
+    return MetadataFile{copy_path, copy->size, true,
+                        fmt::format("{} is missing or damaged, so its copy is read", path.string())};
+  }
+  if (!original) {
+    return std::nullopt;
+  }
+  return MetadataFile{path, original->size, is_original_intact,
+                      copy && !is_copy_intact ? fmt::format("{} is damaged", copy_path.string()) : ""};
+}
+
 BackupManifest BackupDirectory::read_manifest(const std::string& film) const {
-  const fs::path path = get_path(get_manifest_path(film));
+  const std::optional<MetadataFile> file = find_metadata(get_manifest_path(film));
   try {
-    return fs::exists(path) ? Json::parse(read_file(path)).get<BackupManifest>() : BackupManifest();
+    return file ? Json::parse(read_file(file->path).substr(0, file->size)).get<BackupManifest>() : BackupManifest();
   } catch (const Json::exception& exception) {
-    throw Error(ErrorCode::source_damaged, fmt::format("{} is damaged ({})", path.string(), exception.what()));
+    throw Error(ErrorCode::source_damaged, fmt::format("{} is damaged ({})", file->path.string(), exception.what()));
   }
 }
 
 void BackupDirectory::write_manifest(const std::string& film, const BackupManifest& manifest) const {
-  write_file(get_manifest_path(film), dump_json(manifest) + "\n");
+  const fs::path temporary_path = make_temporary_path();
+  playhead::write_file(temporary_path, dump_json(manifest) + "\n");
+  commit_metadata(temporary_path, get_manifest_path(film));
+}
+
+void BackupDirectory::repair_manifest(const std::string& film) const {
+  if (const auto file = find_metadata(get_manifest_path(film)); file && (!file->is_verified || !file->damage.empty())) {
+    write_manifest(film, read_manifest(film));
+  }
 }
 
 void BackupDirectory::write_checksum_list() const {
@@ -164,16 +230,17 @@ std::string BackupDirectory::make_film_directory(const std::string& film, const 
                      make_safe_text(film, maximum_stem_size));
 }
 
-JsonLines::JsonLines(fs::path path) : path_(std::move(path)) {
-  std::ifstream file(path_);
-  std::int64_t offset = 0;
-  for (std::string line; std::getline(file, line); offset += std::ssize(line) + 1) {
+JsonLines::JsonLines(const MetadataFile& file) : path_(file.path) {
+  std::ifstream input(path_);
+  for (std::int64_t offset = 0; offset < file.size;) {
+    std::string line;
+    if (!std::getline(input, line)) {
+      throw_errno("cannot read " + path_.string());
+    }
     if (!line.empty()) {
       lines_.emplace_back(offset, line.size());
     }
-  }
-  if (!file.eof() || file.bad()) {
-    throw_errno("cannot read " + path_.string());
+    offset += std::ssize(line) + 1;
   }
 }
 

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <optional>
 
 #include "core/file.hpp"
 #include "core/json.hpp"
@@ -35,6 +36,17 @@ struct BackupManifest {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BackupManifest, directory, files)
 
+/// Where the content of a list or a manifest is.
+struct MetadataFile {
+  /// That of its copy if only that is intact. The content is the first `size` bytes.
+  std::filesystem::path path;
+  std::int64_t size = 0;
+  /// The content has the checksum with which it was written.
+  bool is_verified = false;
+  /// Which of the two files is missing or damaged; empty if both are intact, or if there is no copy.
+  std::string damage;
+};
+
 /// The layout of a backup; see docs/backup.md. A file is written under a temporary name, synced and renamed, and a
 /// manifest names only such files. So an interruption leaves every earlier file intact. Threads may share it.
 class BackupDirectory {
@@ -57,9 +69,16 @@ class BackupDirectory {
   void commit_file(const std::filesystem::path& temporary_path, const std::filesystem::path& relative_path) const;
   void write_file(const std::filesystem::path& relative_path, std::string_view content) const;
 
+  /// Like commit_file(), for a list or a manifest. It first commits a copy that ends with the content's checksum.
+  void commit_metadata(const std::filesystem::path& temporary_path, const std::filesystem::path& relative_path) const;
+  /// Returns nullopt if neither the file nor an intact copy of it can be read.
+  std::optional<MetadataFile> find_metadata(const std::filesystem::path& relative_path) const;
+
   /// Returns a manifest without files if there is none. Throws ErrorCode::source_damaged.
   BackupManifest read_manifest(const std::string& film) const;
   void write_manifest(const std::string& film, const BackupManifest& manifest) const;
+  /// Writes the manifest and its copy again unless both are intact, or the film has none. Throws like read_manifest().
+  void repair_manifest(const std::string& film) const;
   /// Writes SHA256SUMS for the files of all manifests.
   void write_checksum_list() const;
 
@@ -74,7 +93,7 @@ class BackupDirectory {
 class JsonLines {
  public:
   /// Throws std::system_error.
-  explicit JsonLines(std::filesystem::path path);
+  explicit JsonLines(const MetadataFile& file);
 
   std::size_t size() const { return lines_.size(); }
   /// Throws ErrorCode::source_damaged, naming the line.

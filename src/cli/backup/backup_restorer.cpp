@@ -20,17 +20,22 @@ constexpr std::size_t concurrent_film_count = 4;
 class BackupRestorer {
  public:
   explicit BackupRestorer(const ApiCommand& command)
-      : directory_(command.get_argument("DIRECTORY"), BackupDirectory::Access::read),
-        catalogue_(directory_.get_path(BackupDirectory::catalogue_name)),
-        reporter_(catalogue_.size()),
-        client_(command, reporter_) {}
+      : directory_(command.get_argument("DIRECTORY"), BackupDirectory::Access::read), client_(command, reporter_) {}
 
   int run() {
     // No film is listed before the revoked members are refused.
     const std::size_t revocation_count = restore_entries(BackupDirectory::revocations_name, "/v1/revocation-state");
+    if (failure_count_ > 0) {
+      throw Error(ErrorCode::source_damaged,
+                  fmt::format("no film is restored, because revoked members could be admitted. Make {} a list of its "
+                              "intact lines, restore, and then give the fleet a new secret or repeat the revocations",
+                              directory_.get_path(BackupDirectory::revocations_name).string()));
+    }
     restore_entries(BackupDirectory::members_name, "/v1/member-state");
-    run_in_parallel(catalogue_.size(), concurrent_film_count, [this](std::size_t index) {
-      restore_and_report(index);
+    const JsonLines catalogue = open_list(BackupDirectory::catalogue_name);
+    reporter_.set_film_count(catalogue.size());
+    run_in_parallel(catalogue.size(), concurrent_film_count, [&](std::size_t index) {
+      restore_and_report(catalogue, index);
       reporter_.count_finished_film();
     });
     reporter_.print_result(fmt::format("{} films are kept and {} revocations apply; {} sent, {} failed",
@@ -40,13 +45,20 @@ class BackupRestorer {
   }
 
  private:
+  /// Reports a missing list as a failure, and returns an empty one.
+  JsonLines open_list(const char* name) {
+    const std::optional<MetadataFile> file = directory_.find_metadata(name);
+    if (!file) {
+      report_failure(fmt::format("the backup has no {}", name));
+    } else if (!file->damage.empty()) {
+      reporter_.print_message(file->damage);
+    }
+    return JsonLines(file.value_or(MetadataFile()));
+  }
+
   /// Returns the number of entries. A damaged one does not keep the others from being restored.
   std::size_t restore_entries(const char* name, const std::string& target) {
-    if (!fs::exists(directory_.get_path(name))) {
-      report_failure(fmt::format("the backup has no {}", name));
-      return 0;
-    }
-    const JsonLines lines(directory_.get_path(name));
+    const JsonLines lines = open_list(name);
     std::size_t count = 0;
     for (std::size_t index = 0; index < lines.size();) {
       Json entries = Json::array();
@@ -86,10 +98,10 @@ class BackupRestorer {
     return "";
   }
 
-  void restore_and_report(std::size_t index) {
+  void restore_and_report(const JsonLines& catalogue, std::size_t index) {
     std::string name = fmt::format("entry {}", index + 1);
     try {
-      const Json entry = catalogue_.read_line(index);
+      const Json entry = catalogue.read_line(index);
       const Json reply = client_.call_api({"POST", "/v1/catalogue", {}, dump_json(entry)});
       if (entry.at("record").is_null()) {
         return;
@@ -152,7 +164,7 @@ class BackupRestorer {
       reporter_.report_progress(activity, done_bytes, file.size);
     };
     try {
-      if (LocalFile(path).compute_sha256(on_progress) == file.sha256) {
+      if (const LocalFile local(path); local.compute_sha256(local.get_size(), on_progress) == file.sha256) {
         return path;
       }
       report_failure(fmt::format("{} is damaged", path.string()));
@@ -163,8 +175,7 @@ class BackupRestorer {
   }
 
   BackupDirectory directory_;
-  JsonLines catalogue_;
-  ProgressReporter reporter_;
+  ProgressReporter reporter_{0};
   FleetClient client_;
   std::atomic<std::int64_t> sent_bytes_ = 0;
   std::atomic<int> kept_count_ = 0;

@@ -39,7 +39,7 @@ class BackupWriter {
 
   int run() {
     export_failures_ = export_fleet_state(client_, directory_, std::bind_front(&BackupWriter::report_failure, this));
-    const JsonLines catalogue(directory_.get_path(BackupDirectory::catalogue_name));
+    const JsonLines catalogue(directory_.find_metadata(BackupDirectory::catalogue_name).value());
     reporter_.set_film_count(catalogue.size());
     run_in_parallel(catalogue.size(), concurrent_film_count, [&](std::size_t index) {
       back_up_and_report(catalogue.read_line(index));
@@ -90,6 +90,7 @@ class BackupWriter {
     const std::string& film = record.id.value;
     BackupManifest manifest;
     try {
+      directory_.repair_manifest(film);
       manifest = directory_.read_manifest(film);
     } catch (const Error& error) {
       reporter_.print_message(fmt::format("{}, so its film is copied again", error.what()));
@@ -135,7 +136,7 @@ class BackupWriter {
       const std::int64_t modified_at = query_modification_time(path);
       if (local.get_size() == file.size &&
           ((!should_verify_ && modified_at == file.modified_at) ||
-           local.compute_sha256(make_progress_callback("verifying", path, file.size)) == file.sha256)) {
+           local.compute_sha256(file.size, make_progress_callback("verifying", path, file.size)) == file.sha256)) {
         if (std::exchange(file.modified_at, modified_at) != modified_at) {
           directory_.write_manifest(film, manifest);
         }
@@ -174,7 +175,7 @@ class BackupWriter {
     const LocalFile copy(temporary_path);
     auto comparison =
         std::async(std::launch::async, [&] { return copy.compare_pieces(pieces, file.index, [](std::int64_t) {}); });
-    const std::string sha256 = copy.compute_sha256(make_progress_callback("verifying", path, file.size));
+    const std::string sha256 = copy.compute_sha256(file.size, make_progress_callback("verifying", path, file.size));
     if (comparison.get().has_mismatch) {
       throw Error(ErrorCode::source_damaged,
                   fmt::format("the copy of {} does not match its torrent", file.path.string()));

@@ -26,14 +26,18 @@ class ListExport {
   ListExport(const BackupDirectory& directory, const char* name) : directory_(directory), name_(name) {}
 
   void write_entry(const Json& entry) const { write_all(file_.get(), dump_json(entry) + "\n"); }
-  void commit() const { directory_.commit_file(path_, name_); }
+  void commit() const { directory_.commit_metadata(path_, name_); }
 
   /// Calls `on_entry` with each intact entry of the list that this one replaces.
   void read_previous_entries(const EntryHandler& on_entry, const FailureReporter& report_failure) const {
-    if (!std::filesystem::exists(directory_.get_path(name_))) {
+    const std::optional<MetadataFile> file = directory_.find_metadata(name_);
+    if (!file) {
       return;
     }
-    const JsonLines previous(directory_.get_path(name_));
+    if (!file->damage.empty()) {
+      report_failure(file->damage);
+    }
+    const JsonLines previous(*file);
     for (std::size_t index = 0; index < previous.size(); ++index) {
       try {
         on_entry(previous.read_line(index));

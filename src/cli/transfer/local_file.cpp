@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <openssl/evp.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include "cli/transfer/parallel.hpp"
@@ -35,16 +34,20 @@ fs::path find_cache_directory() {
 }  // namespace
 
 LocalFile::LocalFile(fs::path path) : path_(std::move(path)), descriptor_(open_file(path_, O_RDONLY | O_NONBLOCK)) {
-  struct stat status{};
-  check_system_call(::fstat(descriptor_.get(), &status), "cannot read " + path_.string());
+  const struct stat status = query_status();
   size_ = status.st_size;
   identity_ = fmt::format("{}-{}", status.st_dev, status.st_ino);
   has_recent_change_ = status.st_ctim.tv_sec + timestamp_resolution_s >= std::time(nullptr);
 }
 
-std::string LocalFile::query_version() const {
+struct stat LocalFile::query_status() const {
   struct stat status{};
   check_system_call(::fstat(descriptor_.get(), &status), "cannot read " + path_.string());
+  return status;
+}
+
+std::string LocalFile::query_version() const {
+  const struct stat status = query_status();
   return fmt::format("{} {}.{} {}.{}", status.st_size, status.st_mtim.tv_sec, status.st_mtim.tv_nsec,
                      status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
 }
@@ -101,11 +104,11 @@ std::string LocalFile::hash_pieces(const ProgressCallback& on_progress) const {
   return hashes;
 }
 
-std::string LocalFile::compute_sha256(const ProgressCallback& on_progress) const {
+std::string LocalFile::compute_sha256(std::int64_t size, const ProgressCallback& on_progress) const {
   const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
   EVP_DigestInit_ex(context.get(), EVP_sha256(), nullptr);
-  for (std::int64_t offset = 0; offset < size_; offset += read_size) {
-    const std::string_view content = read_into_buffer(offset, std::min(read_size, size_ - offset));
+  for (std::int64_t offset = 0; offset < size; offset += read_size) {
+    const std::string_view content = read_into_buffer(offset, std::min(read_size, size - offset));
     EVP_DigestUpdate(context.get(), content.data(), content.size());
     on_progress(offset);
   }

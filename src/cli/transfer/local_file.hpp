@@ -4,6 +4,8 @@
 #include <functional>
 #include <span>
 
+#include <sys/stat.h>
+
 #include "core/file.hpp"
 #include "swarm/torrent_pieces.hpp"
 
@@ -23,12 +25,13 @@ class LocalFile {
   void read_range(std::int64_t offset, std::int64_t size, std::string& output) const;
   /// Returns whether the file has been written to since it was opened.
   bool has_changed() const { return query_version() != version_; }
+  bool has_grown() const { return query_status().st_size > size_; }
 
   /// Returns HashedFile::piece_hashes. Those of a large file are cached below $XDG_CACHE_HOME until its status changes,
   /// so that a repeated import does not read it again.
   std::string hash_pieces(const ProgressCallback& on_progress) const;
-  /// In hexadecimal.
-  std::string compute_sha256(const ProgressCallback& on_progress) const;
+  /// Returns that of the first `size` bytes, in hexadecimal.
+  std::string compute_sha256(std::int64_t size, const ProgressCallback& on_progress) const;
 
   struct Comparison {
     /// The bytes of this file that have passed a hash.
@@ -42,6 +45,7 @@ class LocalFile {
   void read_exactly(std::int64_t offset, std::span<char> output) const;
   /// The result is valid until this thread's next call.
   std::string_view read_into_buffer(std::int64_t offset, std::int64_t size) const;
+  struct stat query_status() const;
   /// Returns the size and the times of the last changes.
   std::string query_version() const;
 
