@@ -47,7 +47,8 @@ struct Companions {
 class Planner {
  public:
   Planner(const ReleaseFiles& files, const std::vector<Selection>& selections) : selections_(selections) {
-    for (const ReleaseFile& file : files) {
+    for (ReleaseFile file : files) {
+      file.path = convert_path_to_utf8(file.path);
       const FileKind kind = guess_file_kind(file);
       const bool is_video =
           kind == FileKind::video || (is_named(file) && (kind == FileKind::unknown || get_extension(file) == "ogg"));
@@ -179,10 +180,14 @@ class Planner {
     ReleaseFiles film_files;
     std::ranges::transform(films, std::back_inserter(film_files), &NamedFile::file);
     const std::vector<LocalName> names = name_local_films(film_files);
+    const auto have_different_titles = [](const LocalName& left, const LocalName& right) {
+      return split_edition(left.name).first != split_edition(right.name).first;
+    };
+    const bool are_editions = std::ranges::adjacent_find(names, have_different_titles) == names.end();
     for (std::size_t index = 0; index < films.size(); ++index) {
       const ReleaseFile& video = films[index]->file;
       if (selections_.at(video.index) != Selection::nearby && !used_indexes_.contains(video.index)) {
-        add_film(*films[index], names[index], list_rivals(*films[index], films), companions);
+        add_film(*films[index], names[index], list_rivals(*films[index], films), are_editions, companions);
       }
     }
   }
@@ -199,7 +204,9 @@ class Planner {
     return rivals;
   }
 
-  void add_film(const NamedFile& film, const LocalName& name, const NamedFiles& rivals, const Companions& companions) {
+  /// `are_editions` says that `rivals` are editions of the same film, with which it shares a poster and an .nfo file.
+  void add_film(const NamedFile& film, const LocalName& name, const NamedFiles& rivals, bool are_editions,
+                const Companions& companions) {
     const fs::path directory = film.file.path.parent_path();
     ReleaseFiles candidates{film.file};
     const auto add_candidates = [&](const NamedFiles& files,
@@ -214,7 +221,9 @@ class Planner {
     add_candidates(companions.named.at(film.stem),
                    [](const NamedFile& file) { return file.kind != FileKind::unknown; });
     add_candidates(companions.unnamed, [&](const NamedFile& file) {
-      return file.kind == FileKind::font || (!shares_directory && file.kind != FileKind::unknown);
+      const bool is_description = file.kind == FileKind::image || file.kind == FileKind::document;
+      return file.kind == FileKind::font || (are_editions && is_description) ||
+             (!shares_directory && file.kind != FileKind::unknown);
     });
     add_candidates(rivals, [](const NamedFile&) { return true; });
     add_candidates(videos_.at(directory), [&](const NamedFile& file) {
@@ -261,12 +270,14 @@ class Planner {
       }
       return found != nfo_files.end();
     };
-    if (name.is_episode) {
+    const auto disc = split_disc_title(clean_release_name(name.name));
+    const bool is_episode = name.is_episode && !disc;
+    if (is_episode) {
       add_file("tvshow");
     }
     // The only .nfo file of a release has any name.
-    if (!add_file(film.stem) && !name.is_episode && !add_file("movie") && !add_file("video ts") &&
-        nfo_files.size() == 1 && !add_file("tvshow")) {
+    if (!add_file(film.stem) && !is_episode && !(disc && add_file(fold_text(disc->first))) && !add_file("movie") &&
+        !add_file("video ts") && nfo_files.size() == 1 && !add_file("tvshow")) {
       indexes.push_back(nfo_files.front()->file.index);
     }
     return indexes;

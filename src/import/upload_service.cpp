@@ -13,11 +13,28 @@
 namespace playhead {
 namespace {
 
+constexpr Duration minimum_claim_interval = 50ms;
+
+/// A download or a copy that has allocated its file leaves zeros where it has not written. No encoder writes that many.
+void require_no_zero_piece(const HashedFile& video) {
+  static const std::string zero_hash = hash_upload_piece("");
+  for (std::int64_t index = 0; index < video.size / upload_piece_size; ++index) {
+    if (video.piece_hashes.compare(index * piece_hash_size, piece_hash_size, zero_hash) == 0) {
+      throw Error(ErrorCode::source_damaged,
+                  fmt::format("it is incomplete: {} MiB from offset {} are zeros, as in an unfinished download or copy",
+                              upload_piece_size >> 20, index * upload_piece_size),
+                  {{"reason", "incomplete_file"}});
+    }
+  }
+}
+
 /// Sets the title and the metadata from the name and the .nfo files. Returns a warning for each unreadable one.
 std::vector<std::string> describe_upload(const NewUpload& upload, const std::map<std::string, std::string>& named_ids,
                                          FilmRecord& record) {
   record.title = clean_release_name(upload.name);
-  FilmMetadata metadata = parse_title_metadata(record.title);
+  // The .nfo file of a film on several discs describes the whole.
+  const auto disc = split_disc_title(record.title);
+  FilmMetadata metadata = parse_title_metadata(disc ? disc->first : record.title);
   metadata.external_ids = named_ids;
   std::erase_if(metadata.external_ids, [](const auto& id) { return !is_valid_external_id(id.first, id.second); });
   std::vector<std::string> warnings;
@@ -33,8 +50,14 @@ std::vector<std::string> describe_upload(const NewUpload& upload, const std::map
       warnings.push_back(fmt::format("{} is ignored: {}", name, error.what()));
     }
   }
-  if (const std::string title = extract_nfo_title(members); !title.empty()) {
-    record.set_custom_title(title);
+  const std::string title = extract_nfo_title(members);
+  if (!title.empty()) {
+    const std::string edition = metadata.is_episode() ? "" : split_edition(upload.name).second;
+    record.set_custom_title(disc ? fmt::format("{} CD{}", title, disc->second) : title + edition);
+  }
+  if (disc && !metadata.is_episode()) {
+    metadata.series = title.empty() ? disc->first : title;
+    metadata.episode = disc->second;
   }
   if (metadata != parse_title_metadata(record.title)) {
     record.metadata = std::move(metadata);
@@ -80,6 +103,9 @@ Task<CreatedUpload> UploadService::create_upload(NewUpload upload) {
     const std::map<std::string, std::string> named_ids = extract_id_tags(upload.name);
     torrent.metainfo = make_upload_metainfo(upload.name, upload.files);
     validate_new_metainfo(torrent.metainfo);
+    if (!upload.allows_incomplete) {
+      require_no_zero_piece(upload.files.front());
+    }
     const TorrentContents contents = inspect_torrent(torrent);
     record.id = contents.make_film_id(std::nullopt);
     record.source = choose_source(record.id, torrent, contents.files.front());
@@ -88,15 +114,29 @@ Task<CreatedUpload> UploadService::create_upload(NewUpload upload) {
     torrent.appended_file_indexes = record.source->appended_file_indexes;
     return describe_upload(upload, named_ids, record);
   });
-  const Subscription lock = co_await creation_mutex_.acquire();
-  for (const auto& [id, film] : catalogue_.get_films()) {
-    if (film->upload_digest == record.upload_digest) {
-      co_return CreatedUpload{id};
+  for (const TimePoint start_time = loop_.now(); !find_uploaded_film(record.upload_digest);) {
+    if (co_await transfer_.claim_digest(record.upload_digest, record.id) == record.id) {
+      break;
     }
+    // Another host is adding the video under another name. If that fails, its claim expires.
+    co_await loop_.sleep_for(minimum_claim_interval + (loop_.now() - start_time) / 10);
+  }
+  const Subscription lock = co_await creation_mutex_.acquire();
+  if (const std::optional<FilmId> known = find_uploaded_film(record.upload_digest)) {
+    co_return CreatedUpload{*known};
   }
   co_await catalogue_.add_film(record, std::move(torrent));
   log_info("film_added", {{"film", record.id}, {"is_upload", true}});
   co_return CreatedUpload{record.id, true, std::move(warnings)};
+}
+
+std::optional<FilmId> UploadService::find_uploaded_film(const std::string& digest) const {
+  for (const auto& [id, film] : catalogue_.get_films()) {
+    if (!digest.empty() && film->upload_digest == digest) {
+      return id;
+    }
+  }
+  return std::nullopt;
 }
 
 Task<std::vector<FilmId>> UploadService::find_torrent_films(std::int64_t size) {
@@ -206,8 +246,8 @@ Task<UploadState> UploadService::resume_upload(std::shared_ptr<const FilmSummary
       layout->list_parts(demand.status.state == SourceState::kept ? CopyChunks() : demand.missing_chunks)};
 }
 
-Task<> UploadService::write_part(std::shared_ptr<const FilmSummary> film, UploadPart part, PartScope scope,
-                                 Bytes body) {
+Task<> UploadService::write_part(std::shared_ptr<const FilmSummary> film, UploadPart part, PartScope scope, Bytes body,
+                                 std::function<Task<>(std::int64_t)> wait_for_turn) {
   const std::shared_ptr<const FilmLayout> layout = co_await load_layout(film);
   const SourceFile& file = layout->get_stored_files().at(part.stored_file);
   const std::vector<ChecksummedBytes> chunks = co_await run_blocking(loop_, [&] {
@@ -221,6 +261,7 @@ Task<> UploadService::write_part(std::shared_ptr<const FilmSummary> film, Upload
   std::vector<Future<>> writes;
   writes.reserve(chunks.size());
   for (const ChecksummedBytes& content : chunks) {
+    co_await wait_for_turn(std::ssize(content.bytes));
     writes.push_back(
         start_task(loop_, transfer_.write_chunk(film, file, part.chunks.begin + std::ssize(writes), content)));
   }

@@ -13,6 +13,8 @@ struct NewUpload {
   std::vector<HashedFile> files;
   /// The name and the content of each .nfo file. A later one takes precedence.
   std::vector<std::pair<std::string, std::string>> nfo_files;
+  /// Otherwise a video with a piece of zeros is refused.
+  bool allows_incomplete = false;
 };
 
 struct CreatedUpload {
@@ -49,13 +51,16 @@ class UploadService {
 
   /// Adds the film to the catalogue, unless that has it.
   Task<CreatedUpload> create_upload(NewUpload upload);
+  std::optional<FilmId> find_uploaded_film(const std::string& digest) const;
   /// Returns the films that came from a torrent, and whose video has `size` bytes.
   Task<std::vector<FilmId>> find_torrent_films(std::int64_t size);
   /// Makes the library keep the film, and returns what it lacks. Throws the failure of a film that cannot be indexed,
   /// after removing it if it is an upload that has never played. Throws ErrorCode::disk_full if it does not fit.
   Task<UploadState> resume_upload(std::shared_ptr<const FilmSummary> film);
-  /// Returns once the part is durable. Throws like FilmLayout::extract_chunks().
-  Task<> write_part(std::shared_ptr<const FilmSummary> film, UploadPart part, PartScope scope, Bytes body);
+  /// Returns once the part is durable. Throws like FilmLayout::extract_chunks(). It awaits `wait_for_turn` with the
+  /// size of each chunk before it sends that, because a whole part would fill the queue of the host's link.
+  Task<> write_part(std::shared_ptr<const FilmSummary> film, UploadPart part, PartScope scope, Bytes body,
+                    std::function<Task<>(std::int64_t)> wait_for_turn);
 
   /// For a film whose files are undecided, it is the layout that resume_upload() would choose. Throws
   /// ErrorCode::conflict while a magnet link lacks its metadata.

@@ -263,6 +263,12 @@ Task<> FilmImporter::add_episodes(const Release& release, FilmId main_film) {
 
 Task<> FilmImporter::add_film(const Release& release, FilmId film, std::optional<ReleaseFile> file) {
   const bool is_main_film = film == release.make_film_id(std::nullopt);
+  if (const auto upload = catalogue_.find_summary(release.make_film_id(std::nullopt));
+      upload && !upload->upload_digest.empty()) {
+    throw Error(
+        ErrorCode::conflict,
+        fmt::format("the torrent is that of the uploaded film {}, which takes no trackers or peers", upload->id));
+  }
   TorrentDescription torrent = release.torrent;
   if (is_main_film) {
     torrent.file_index.reset();

@@ -4,6 +4,7 @@ namespace playhead {
 namespace {
 
 constexpr Duration demand_timeout = 8s;
+constexpr Duration claim_lifetime = 10s;
 /// It exceeds the owner's timeout for a holder.
 constexpr Duration write_timeout = 40s;
 
@@ -16,11 +17,26 @@ Error make_silent_owner_error(const FilmId& film, const HostId& owner) {
 FilmTransfer::FilmTransfer(const LibraryContext& context, LibraryKeeper& keeper, ChunkReader& reader,
                            ChunkWriter& writer)
     : context_(context), keeper_(keeper), reader_(reader), writer_(writer) {
+  context.rpc.register_method(claim_digest_method,
+                              [this](const DigestClaim& claim, const RpcContext&) { return record_claim(claim); });
   context.rpc.register_method(describe_demand_method,
                               [this](CopyKey copy, const RpcContext&) { return describe_demand(std::move(copy)); });
   context.rpc.register_method(accept_chunk_method, [this](WithPayload<UploadedChunk> request, const RpcContext&) {
     return accept_chunk(std::move(request));
   });
+}
+
+Task<FilmId> FilmTransfer::claim_digest(std::string digest, FilmId film) {
+  const HostId host = context_.hosts.rank_hosts(digest, 1).front();
+  const DigestClaim claim{digest, film};
+  // A second film is better than no upload, and an earlier release does not have the method.
+  co_return (co_await context_.hosts.try_call(host, claim_digest_method, claim, {demand_timeout})).value_or(film);
+}
+
+FilmId FilmTransfer::record_claim(const DigestClaim& claim) {
+  const TimePoint now = context_.loop.now();
+  std::erase_if(claims_, [now](const auto& entry) { return entry.second.second + claim_lifetime < now; });
+  return claims_.try_emplace(claim.first, claim.second, now).first->second.first;
 }
 
 Task<UploadDemand> FilmTransfer::fetch_demand(std::shared_ptr<const FilmSummary> film) {

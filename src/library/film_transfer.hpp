@@ -22,6 +22,10 @@ class FilmTransfer {
 
   // Each function throws a retryable Error if the film's owner or its holders do not answer.
 
+  /// Returns the first film for which any host has claimed the FilmRecord::upload_digest `digest` in the last seconds,
+  /// which is longer than an addition takes to reach every host.
+  Task<FilmId> claim_digest(std::string digest, FilmId film);
+
   /// The film's record must have its `source`.
   Task<UploadDemand> fetch_demand(std::shared_ptr<const FilmSummary> film);
   /// Returns once the chunk is durable on every host that has space for the film and answers, and on at least one.
@@ -41,12 +45,15 @@ class FilmTransfer {
     std::uint64_t checksum = 0;
     NLOHMANN_DEFINE_TYPE_INTRUSIVE(UploadedChunk, film, source, file, chunk, checksum)
   };
+  using DigestClaim = std::pair<std::string, FilmId>;
+  static constexpr RpcMethod<DigestClaim, FilmId> claim_digest_method{"library.claim_upload_digest"};
   static constexpr RpcMethod<CopyKey, UploadDemand> describe_demand_method{"library.describe_upload_demand"};
   static constexpr RpcMethod<WithPayload<UploadedChunk>, NoMessage> accept_chunk_method{
       "library.accept_uploaded_chunk"};
 
   /// Throws ErrorCode::not_owner unless this host owns the film and has placed that source.
   std::shared_ptr<LibraryFilm> open_upload(const CopyKey& copy);
+  FilmId record_claim(const DigestClaim& claim);
   Task<UploadDemand> describe_demand(CopyKey copy);
   Task<NoMessage> accept_chunk(WithPayload<UploadedChunk> request);
 
@@ -54,6 +61,8 @@ class FilmTransfer {
   LibraryKeeper& keeper_;
   ChunkReader& reader_;
   ChunkWriter& writer_;
+  /// For the digests whose first host this is, the film and the time of its claim.
+  std::map<std::string, std::pair<FilmId, TimePoint>> claims_;
 };
 
 }  // namespace playhead

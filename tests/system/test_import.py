@@ -8,7 +8,10 @@ import os
 import random
 import shutil
 import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from itertools import repeat
 from pathlib import Path
 
 import libtorrent
@@ -20,7 +23,7 @@ from harness.disk_faults import get_source, list_chunk_files, wait_for_state
 from harness.local_films import list_films, make_command, read_film_files, vary_film, write_tree
 from harness.relay import MeteredRelay
 from harness.seeders import write_torrent
-from harness.swarm_servers import run_http_server
+from harness.swarm_servers import answer_announces, run_dht_node, run_http_server
 
 SUBTITLES = b"1\n00:00:01,000 --> 00:00:02,000\nHello\n"
 PNG = b"\x89PNG\r\n\x1a\n" + bytes(100)
@@ -111,6 +114,79 @@ def test_each_file_of_an_odd_tree_is_added_or_skipped_with_a_reason(host, video,
     contents = [content for film in films for content in read_film_files(host, film["film_id"]).values()]
     assert sorted(contents) == sorted(files.values())
     assert host.call_api("GET", "/v1/removed-films")["total_count"] == 0
+
+
+@pytest.mark.parametrize("name", ["Film.mkv", "Film.mp4", "Film.avi"])
+def test_a_half_copied_file_is_refused_until_it_is_whole(host, tmp_path, name):
+    path = tmp_path / name
+    source = "-v error -f lavfi -i testsrc2=size=160x90:duration=20 -c:v libx264 -preset ultrafast"
+    run_command("ffmpeg", *source.split(), *(["-movflags", "faststart"] if path.suffix == ".mp4" else []), path)
+    content = path.read_bytes()
+    path.write_bytes(content[: len(content) // 2])
+    result = run_on_host(host, "add", path)
+    assert result.returncode == 2 and f"its header declares {len(content)}; --allow-incomplete" in result.stderr
+    assert not list_films(host)
+
+    path.write_bytes(content)
+    assert add_paths(host, path)[name]["outcome"] == "added"
+
+
+def test_a_file_with_unwritten_ranges_is_added_only_on_request(host, synthetic_film, tmp_path):
+    content = synthetic_film.path.read_bytes()
+    write_tree(tmp_path, {"Film.mkv": content[:10_000_000] + bytes(10_000_000) + content[20_000_000:]})
+    result = run_on_host(host, "add", tmp_path / "Film.mkv")
+    assert result.returncode == 2 and "are zeros" in result.stderr and "--allow-incomplete" in result.stderr
+    assert not list_films(host)
+    assert add_paths(host, tmp_path / "Film.mkv", "--allow-incomplete")["Film.mkv"]["outcome"] == "added"
+
+
+def test_simultaneous_uploads_of_one_video_at_different_hosts_are_one_film(environment):
+    cluster = environment.start_cluster()
+
+    def create_upload(host, name, piece_hash, barrier):
+        file = {"path": f"{name}.mkv", "size": 1000, "piece_hashes": base64.b64encode(piece_hash).decode()}
+        headers = {"Authorization": f"Bearer {host.make_token('admin')}"}
+        barrier.wait()
+        return host.call_api("POST", "/v1/uploads", None, headers=headers, json={"name": name, "files": [file]})
+
+    with ThreadPoolExecutor(len(cluster.hosts)) as pool:
+        for number in range(5):
+            arguments = repeat(bytes([number]) * 20), repeat(threading.Barrier(len(cluster.hosts)))
+            replies = list(pool.map(create_upload, cluster.hosts, "ABC", *arguments))
+            assert len({reply["film_id"] for reply in replies}) == 1
+
+
+def test_an_upload_is_announced_to_no_tracker_and_no_dht_node(environment, video, tmp_path):
+    public_hash = "ab" * 20
+    with run_dht_node() as dht, run_http_server(answer_announces([])) as tracker:
+        host = environment.start_host({"swarm.dht_bootstrap_nodes": [dht.address]})
+        film_id = add_paths(host, write_tree(tmp_path / "files", {"Film.mkv": video}))["Film.mkv"]["film_id"]
+        # A viewer who needs bytes that the library has lost would start the download of a torrent's film.
+        host.kill()
+        for path in list_chunk_files([host]):
+            path.unlink()
+        host.config["edge.hold_timeout_s"] = 2
+        host.start()
+        magnet = f"magnet:?tr={tracker.url}/announce&xt=urn:btih:"
+        reply = host.send_request("POST", "/v1/films", json={"magnet": magnet + film_id})
+        assert host.open_viewing(film_id, 10).request_segment(5).status_code == 503
+
+        host.call_api("POST", "/v1/films", json={"magnet": magnet + public_hash})
+        wait_until(lambda: dht.info_hashes and tracker.targets, "the public torrent to be announced")
+
+    assert dht.info_hashes == {public_hash}
+    assert {announce["info_hash"].encode("latin-1").hex() for announce in tracker.list_announces()} == {public_hash}
+    assert get_error_code(reply) == "conflict"
+
+
+def test_the_discs_of_a_film_play_in_turn_and_share_its_nfo_file(host, video, tmp_path):
+    files = {f"grp-ttm-cd{number}.mkv": vary_film(video, number) for number in (1, 2)} | {"grp-ttm.nfo": MOVIE_NFO}
+    added = add_paths(host, write_tree(tmp_path / "files", files))
+
+    (title,) = host.call_api("GET", "/v1/titles", "viewer")["items"]
+    first = host.call_api("GET", f"/v1/me/films/{added['grp-ttm-cd1.mkv']['film_id']}", "viewer")
+    assert (title["title"], first["title"], first["year"]) == ("The Third Man (1949)", "The Third Man (1949) CD1", 1949)
+    assert first["next_episode"]["film_id"] == added["grp-ttm-cd2.mkv"]["film_id"]
 
 
 def test_a_renamed_or_moved_film_is_not_added_again(host, video, tmp_path):

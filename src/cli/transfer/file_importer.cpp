@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "cli/commands.hpp"
+#include "cli/transfer/declared_size.hpp"
 #include "cli/transfer/file_scanner.hpp"
 #include "cli/transfer/fleet_client.hpp"
 #include "cli/transfer/local_file.hpp"
@@ -34,10 +35,17 @@ struct ImportedFilm {
   Outcome outcome = Outcome::added;
 };
 
+void require_unchanged(const LocalFile& file) {
+  if (file.has_changed()) {
+    throw Error(ErrorCode::conflict, "it is being written to");
+  }
+}
+
 class FileImporter {
  public:
   FileImporter(const ApiCommand& command, ScannedFiles scanned)
       : prints_json_(command.has_argument("--json")),
+        allows_incomplete_(command.has_argument("--allow-incomplete")),
         scanned_(std::move(scanned)),
         plan_(plan_upload(scanned_.files, scanned_.selections)),
         reporter_(plan_.films.size()),
@@ -100,7 +108,10 @@ class FileImporter {
     } catch (const FleetError&) {
       throw;
     } catch (const Error& error) {
-      report_skipped_file(path, error.what(), is_retryable(error.get_code()) ? exit_retry_later : exit_bad_input);
+      const bool is_incomplete = error.get_details().value("reason", "") == "incomplete_file";
+      report_skipped_file(
+          path, fmt::format("{}{}", error.what(), is_incomplete ? "; --allow-incomplete adds it as it is" : ""),
+          is_retryable(error.get_code()) ? exit_retry_later : exit_bad_input);
     } catch (const std::system_error& error) {
       report_skipped_file(path, error.what(), exit_bad_input);
     }
@@ -122,9 +133,7 @@ class FileImporter {
     const LocalFile video(get_video(film).path);
     const HashedFile hashed{film.files.front().path, video.get_size(),
                             video.hash_pieces(make_progress_callback("hashing", get_video(film)))};
-    if (video.has_changed()) {
-      throw Error(ErrorCode::conflict, "it is being written to");
-    }
+    require_unchanged(video);
     if (is_large) {
       sending_lock.lock();
       hashing_lock.unlock();
@@ -222,7 +231,12 @@ class FileImporter {
   }
 
   ImportedFilm create_film(const PlannedFilm& film, const LocalFile& video, const HashedFile& hashed_video) {
-    Json body{{"name", film.name}, {"nfo_files", Json::array()}};
+    if (const std::int64_t size = read_declared_size(video); size > video.get_size() && !allows_incomplete_) {
+      throw Error(ErrorCode::source_damaged,
+                  fmt::format("it is incomplete: it has {} bytes, and its header declares {}", video.get_size(), size),
+                  {{"reason", "incomplete_file"}});
+    }
+    Json body{{"name", film.name}, {"nfo_files", Json::array()}, {"allow_incomplete", allows_incomplete_}};
     for (const PlannedFile& planned : film.files) {
       const ReleaseFile& file = scanned_.files.at(planned.index);
       const LocalFile local(file.path);
@@ -246,7 +260,11 @@ class FileImporter {
       reporter_.print_message(warning);
     }
     try {
-      return {film_id, upload_film(film, film_id).title, Outcome::added};
+      const UploadResult result = upload_film(film, film_id);
+      if (video.has_grown()) {
+        throw Error(ErrorCode::conflict, "it is being written to");
+      }
+      return {film_id, result.title, Outcome::added};
     } catch (const FleetError&) {
       throw;
     } catch (const std::runtime_error&) {
@@ -254,9 +272,7 @@ class FileImporter {
       if (created.at("is_new").get<bool>()) {
         remove_film(film_id);
       }
-      if (video.has_changed()) {
-        throw Error(ErrorCode::conflict, "it is being written to");
-      }
+      require_unchanged(video);
       throw;
     }
   }
@@ -294,6 +310,7 @@ class FileImporter {
   }
 
   bool prints_json_;
+  bool allows_incomplete_;
   ScannedFiles scanned_;
   UploadPlan plan_;
   std::multimap<std::int64_t, fs::path> files_by_size_;

@@ -39,6 +39,7 @@ std::string parse_path(const RequestBody& body, const std::string& name) {
 NewUpload parse_upload(const std::string& text) {
   const RequestBody body(text);
   NewUpload upload{parse_path(body, "name")};
+  upload.allows_incomplete = body.contains("allow_incomplete") && body.get_boolean("allow_incomplete");
   parse_objects(body, "files", 1, max_uploaded_file_count, [&upload](const RequestBody& file) {
     upload.files.push_back(
         {parse_path(file, "path"), file.get_integer("size"), decode_base64(file.get_string("piece_hashes"))});
@@ -111,11 +112,8 @@ class UploadApi {
   Task<HttpResponse> find_matches(const ApiRequest& request) {
     co_await request.wait_until_current();
     Json films = Json::array();
-    const std::string digest = request.get_query("digest");
-    for (const auto& [id, film] : context_.catalogue.get_films()) {
-      if (!digest.empty() && film->upload_digest == digest) {
-        co_return make_json_response({{"uploaded_film_id", id}, {"film_ids", films}});
-      }
+    if (const std::optional<FilmId> id = service_.find_uploaded_film(request.get_query("digest"))) {
+      co_return make_json_response({{"uploaded_film_id", *id}, {"film_ids", films}});
     }
     if (const std::int64_t size = request.find_query_integer("size").value_or(0); size > 0) {
       films = co_await service_.find_torrent_films(size);
@@ -142,8 +140,8 @@ class UploadApi {
             ->get_part(parse_path_integer(request, "stored_file"), SegmentIndex(parse_path_integer(request, "chunk")));
     // NOLINTNEXTLINE(*-const-cast): the router does not read the body again, and a copy would double the memory.
     Bytes body(std::move(const_cast<std::string&>(request.http.body)));
-    co_await pacer_.wait_for_transfer(std::ssize(body), request.disconnected);
-    co_await service_.write_part(film, part, parse_scope(request), std::move(body));
+    const auto wait_for_turn = [&](std::int64_t size) { return pacer_.wait_for_transfer(size, request.disconnected); };
+    co_await service_.write_part(film, part, parse_scope(request), std::move(body), wait_for_turn);
     co_return make_json_response({{"film_id", film->id}});
   }
 

@@ -50,11 +50,12 @@ std::uint64_t compute_fingerprint(const FilmSummary& record) {
   std::uint64_t fingerprint =
       compute_checksum(record.title, 2 * record.addition_version + (record.state == FilmState::ready ? 1 : 0));
   if (const auto& metadata = record.metadata) {
-    const auto imdb = metadata->external_ids.find("imdb");
-    fingerprint = compute_checksum(
-        fmt::format("{} {} {} {} {}", metadata->year, metadata->season.value_or(-1), metadata->episode.value_or(-1),
-                    imdb != metadata->external_ids.end() ? imdb->second : "", metadata->series),
-        fingerprint);
+    fingerprint = compute_checksum(fmt::format("{} {} {} {}", metadata->year, metadata->season.value_or(-1),
+                                               metadata->episode.value_or(-1), metadata->series),
+                                   fingerprint);
+    for (const auto& [provider, id] : metadata->external_ids) {
+      fingerprint = compute_checksum(id, compute_checksum(provider, fingerprint));
+    }
   }
   return fingerprint;
 }
@@ -71,10 +72,11 @@ TitleIndex::TitleIndex(const std::vector<std::shared_ptr<const FilmSummary>>& re
   films_.reserve(records.size());
   films_by_id_.reserve(records.size());
   films_by_file_name_.reserve(records.size());
-  std::unordered_map<std::string, Series*> series_by_title;
+  Episodes episodes;
   for (const auto& record : records) {
-    add_film(*record, previous, series_by_title);
+    add_film(*record, previous, episodes);
   }
+  group_episodes(std::move(episodes));
   for (Series& series : std::views::values(series_)) {
     std::ranges::sort(series.episodes, {},
                       [](const Film* film) { return std::tie(film->season, film->episode, film->added_at, film->id); });
@@ -122,9 +124,8 @@ void TitleIndex::sort_titles() {
                          [&sorted](const auto& entry) { return sorted[entry.second]; });
 }
 
-void TitleIndex::add_film(const FilmSummary& record, const TitleIndex* previous,
-                          std::unordered_map<std::string, Series*>& series_by_title) {
-  const FilmMetadata metadata = get_film_metadata(record);
+void TitleIndex::add_film(const FilmSummary& record, const TitleIndex* previous, Episodes& episodes) {
+  FilmMetadata metadata = get_film_metadata(record);
   const Film* known = previous != nullptr ? previous->find_film(record.id) : nullptr;
   Film& film = films_.emplace_back();
   film.title = record.title;
@@ -141,35 +142,63 @@ void TitleIndex::add_film(const FilmSummary& record, const TitleIndex* previous,
   film.year = metadata.year;
   film.imdb_id = metadata.external_ids.contains("imdb") ? metadata.external_ids.at("imdb") : "";
   films_by_id_.emplace(film.id.value, &film);
-  if (!metadata.is_episode()) {
-    return;
+  if (metadata.is_episode()) {
+    episodes.emplace_back(&film, std::move(metadata));
   }
-  Series*& series = series_by_title[metadata.series];
-  if (series == nullptr) {
-    std::string key = fold_searched_text(metadata.series);
-    std::erase(key, ' ');
-    const std::string id = fmt::format("{:016x}", compute_checksum(key.empty() ? metadata.series : key));
-    series = &series_.try_emplace(id, Title{metadata.series, fold_searched_text(metadata.series)}, id).first->second;
+}
+
+void TitleIndex::group_episodes(Episodes episodes) {
+  // A later series with the same name must not take the id of an earlier one.
+  std::ranges::sort(episodes, {},
+                    [](const auto& episode) { return std::pair(episode.first->added_at, episode.first); });
+  std::unordered_map<std::string, std::string> keys_by_name;
+  std::unordered_map<std::string, std::vector<Series*>> series_by_key;
+  for (auto& [film, metadata] : episodes) {
+    std::string& key = keys_by_name[metadata.series];
+    if (key.empty()) {
+      key = fold_searched_text(metadata.series);
+      std::erase(key, ' ');
+      key = key.empty() ? metadata.series : key;
+    }
+    std::vector<Series*>& candidates = series_by_key[key];
+    const auto has_same_ids = [&ids = metadata.external_ids](const Series* series) {
+      return std::ranges::all_of(series->external_ids, [&](const auto& id) {
+        return !ids.contains(id.first) || ids.at(id.first) == id.second;
+      });
+    };
+    auto found = std::ranges::find_if(candidates, has_same_ids);
+    if (found == candidates.end()) {
+      const bool is_first = candidates.empty();
+      const std::string id =
+          fmt::format("{:016x}", compute_checksum(is_first ? key : key + dump_json(metadata.external_ids)));
+      const std::string title =
+          is_first || metadata.year == 0 ? metadata.series : fmt::format("{} ({})", metadata.series, metadata.year);
+      found =
+          candidates.insert(found, &series_.try_emplace(id, Title{title, fold_searched_text(title)}, id).first->second);
+    }
+    Series& series = **found;
+    series.external_ids.merge(metadata.external_ids);
+    series.is_series = true;
+    series.added_at = film->added_at;
+    series.is_ready = series.is_ready || film->is_ready;
+    series.episodes.push_back(film);
+    film->series = &series;
+    film->rank.reset();
+    film->season = metadata.season.value_or(1);
+    film->episode = metadata.episode.value_or(0);
   }
-  series->is_series = true;
-  series->added_at = std::max(series->added_at, film.added_at);
-  series->is_ready = series->is_ready || film.is_ready;
-  series->episodes.push_back(&film);
-  film.series = series;
-  film.rank.reset();
-  film.season = metadata.season.value_or(1);
-  film.episode = *metadata.episode;
 }
 
 void TitleIndex::assign_file_names() {
-  for (auto& [id, series] : series_) {
-    claim_file_name(series_by_file_name_, series, make_file_name(series.title), id);
-  }
-  // A player's library knows a film by its name, so a later addition must not take it.
+  // A player's library knows a film or a series by its name, so a later addition must not take it.
   std::vector<std::pair<Timestamp, Film*>> by_time(films_.size());
   std::ranges::transform(films_, by_time.begin(), [](Film& film) { return std::pair(film.added_at, &film); });
   std::ranges::sort(by_time);
   for (Film* film : std::views::values(by_time)) {
+    if (film->series != nullptr && film->series->file_name.empty()) {
+      Series& series = series_.at(film->series->id);
+      claim_file_name(series_by_file_name_, series, make_file_name(series.title), series.id);
+    }
     claim_file_name(films_by_file_name_, *film, make_film_name(*film), film->id.value);
   }
 }

@@ -43,6 +43,7 @@ class TitleIndex {
 
   struct Series : Title {
     std::string id;
+    std::map<std::string, std::string> external_ids;
     /// In numeric order.
     std::vector<const Film*> episodes;
   };
@@ -82,8 +83,11 @@ class TitleIndex {
   static const Film* find_next_episode(const Film& film);
 
  private:
-  void add_film(const FilmSummary& record, const TitleIndex* previous,
-                std::unordered_map<std::string, Series*>& series_by_title);
+  using Episodes = std::vector<std::pair<Film*, FilmMetadata>>;
+
+  void add_film(const FilmSummary& record, const TitleIndex* previous, Episodes& episodes);
+  /// Episodes belong to one series if they have its name, and no other id than it at any provider.
+  void group_episodes(Episodes episodes);
   void assign_file_names();
   void sort_titles();
 

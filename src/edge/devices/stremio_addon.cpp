@@ -178,10 +178,11 @@ Task<HttpResponse> StremioAddon::list_streams(const DeviceRequest& request) {
   const std::string_view id = remove_json_extension(request.api.path_parameters.at("id"));
   const std::vector<FilmId> films = co_await browser_.run_listing([&] {
     const Title* own = find_title(*index, id);
-    const auto has_imdb_id = [id](const Film& film) {
+    // The discs of a film are the episodes of a series here, and one film in Stremio's own catalogue.
+    const auto has_imdb_id = [id, is_film = request.api.path_parameters.at("type") == "movie"](const Film& film) {
       return !film.imdb_id.empty() && id.starts_with(film.imdb_id) &&
              id.substr(film.imdb_id.size()) ==
-                 (film.series != nullptr ? fmt::format(":{}:{}", film.season, film.episode) : "");
+                 (film.series != nullptr && !is_film ? fmt::format(":{}:{}", film.season, film.episode) : "");
     };
     std::vector<FilmId> found;
     for (const Film& film : index->get_films()) {

@@ -29,7 +29,7 @@ std::optional<int> take_number(std::string_view& text, std::size_t minimum_size,
   return number;
 }
 
-/// Removes `prefix`, which consists of lower-case letters, from the start of `text` in any case.
+/// Removes `prefix`, which consists of lower-case letters or dashes, from the start of `text` in any case.
 bool take_prefix(std::string_view& text, std::string_view prefix) {
   const auto is_same_letter = [](char letter, char lower_case) { return (letter | 0x20) == lower_case; };
   const bool has_prefix = std::ranges::equal(text.substr(0, prefix.size()), prefix, is_same_letter);
@@ -68,6 +68,24 @@ FilmMetadata parse_combined_number(std::string_view word) {
   return {.season = season, .episode = has_letter ? take_number(word, 1, 4) : parse_number(word, 2, 3)};
 }
 
+/// Reads "2024-03-15" as the episode 315 of the season 2024.
+FilmMetadata parse_date(std::string_view word) {
+  const std::optional<int> year = take_number(word, 4, 4);
+  const std::optional<int> month = take_prefix(word, "-") ? take_number(word, 2, 2) : std::nullopt;
+  const std::optional<int> day = take_prefix(word, "-") ? parse_number(word, 2, 2) : std::nullopt;
+  return is_year(year.value_or(0)) && month && day ? FilmMetadata{.season = year, .episode = 100 * *month + *day}
+                                                   : FilmMetadata();
+}
+
+/// Reads "CD2" or "Disc 2", if no other word follows.
+std::optional<int> parse_disc_number(Words words) {
+  std::string_view word = words.front();
+  if (!take_prefix(word, "cd") && !take_prefix(word, "disc") && !take_prefix(word, "disk")) {
+    return std::nullopt;
+  }
+  return words.size() == (word.empty() ? 2 : 1) ? parse_number(word.empty() ? words[1] : word, 1, 2) : std::nullopt;
+}
+
 /// Reads "Episode 2", "Ep02" or "E02".
 std::optional<int> parse_labelled_episode(Words words) {
   std::string_view word = words.front();
@@ -81,6 +99,12 @@ std::optional<int> parse_labelled_episode(Words words) {
 FilmMetadata parse_episode(Words words) {
   if (FilmMetadata combined = parse_combined_number(words.front()); combined.episode) {
     return combined;
+  }
+  if (FilmMetadata dated = parse_date(words.front()); dated.episode) {
+    return dated;
+  }
+  if (const std::optional<int> disc = parse_disc_number(words)) {
+    return {.episode = disc};
   }
   FilmMetadata result;
   if (std::string_view word = words.front(); is_word(word, "season") && words.size() > 2) {

@@ -23,6 +23,9 @@ constexpr std::string_view labelled_number =
     R"((?:s(?:\d{1,2}|(?:19|20)\d\d)[ .]?e\d{1,3}(?:e\d{1,3})*|(?!16x10)\d{1,2}x(?!26[45])\d{2,3}|e\d{2,4}|)"
     R"((?:episode|ep|part|pt|cd|dis[ck])[ .]?\d{1,4}(?![ .][01]\b))(?:v\d)?(?![a-z\d]))";
 
+/// The date of a daily episode, after the name of its series.
+const std::regex date_pattern(R"( ((?:19|20)\d\d)[ .-](0[1-9]|1[0-2])[ .-](0[1-9]|[12]\d|3[01])\b)");
+
 /// Replaces the dots and underscores that stand for spaces, and removes the tags in square brackets but for their years
 /// and episode numbers.
 std::string separate_words(std::string_view name) {
@@ -58,7 +61,7 @@ std::string separate_words(std::string_view name) {
   } else if (std::regex_search(text, match, dotted_suffix_pattern) && match[1].matched) {
     std::replace(text.begin() + match.position(1), text.end(), '.', ' ');
   }
-  return text;
+  return std::regex_replace(text, date_pattern, " $1-$2-$3");
 }
 
 /// Removes everything from the first technical term on, but for an episode number.
@@ -88,6 +91,9 @@ std::optional<EpisodeNumber> parse_episode_number(std::string_view name) {
   std::smatch match;
   if (std::regex_search(text, match, season_episode_pattern)) {
     return EpisodeNumber{get_number(match, {1, 3}), get_number(match, {2, 4})};
+  }
+  if (std::regex_search(text, match, date_pattern)) {
+    return EpisodeNumber{std::stoi(match[1]), std::stoi(match[2].str() + match[3].str())};
   }
   // The last number, because the name of a series can begin with one.
   std::optional<EpisodeNumber> number;
@@ -120,6 +126,10 @@ std::string clean_release_name(std::string_view name) {
   if (const bool is_release_name = title != words || words != name; is_release_name && !find_episode_number(name)) {
     title = std::regex_replace(title, year_pattern, "$1 ($2)");
   }
+  static const std::regex disc_year_pattern(R"( ((?:19|20)\d\d)( \(?(cd|dis[ck]) ?\d\d?\)?)$)", std::regex::icase);
+  static const std::regex joined_disc_pattern(R"(([^ ])[.-]((cd|dis[ck]) ?\d\d?)$)", std::regex::icase);
+  title = std::regex_replace(title, joined_disc_pattern, "$1 $2");
+  title = std::regex_replace(title, disc_year_pattern, " ($1)$2");
   // If only a year remains, the leading tag is the title, as in "[REC] (2007)".
   static const std::regex only_year_pattern(R"(\((19|20)\d\d\))");
   if (name.starts_with('[') && name.find(title) != std::string_view::npos &&

@@ -5,9 +5,11 @@ import time
 
 import pytest
 
-from harness import make_synthetic_film, wait_until
+from harness import make_sample_film, make_synthetic_film, wait_until
 from harness.browser import get_host_pids, run_scenario
 from harness.commands import get_output, run_on_host
+from harness.local_films import list_films, read_film_files, vary_film, write_tree
+from harness.seeders import write_torrent
 
 CONFIG = {"encoder.simulated_cost": "sleep", "owner.prefetch_whole_film": False, "edge.viewing_expiry_s": 600}
 
@@ -153,3 +155,24 @@ def test_film_that_does_not_fit_is_explained_in_megabytes(environment, swarm):
     source_path = f"/v1/films/{film_id}"
     wait_until(lambda: "does not fit" in host.call_api("GET", source_path)["source"]["reason"], "the refusal")
     assert re.search(r"room for \d+\.\d MB more", host.call_api("GET", source_path)["source"]["reason"])
+
+
+def test_uploads_complete_a_torrent_are_not_repeated_and_must_be_whole(host, tmp_path):
+    video = make_synthetic_film(tmp_path / "video.mkv", duration_s=60, size_bytes=10_000_000).path.read_bytes()
+    files = {"A.txt": b"a" * 999, "Film.1999.mkv": vary_film(video, 1)}
+    film_id = host.post_torrent(write_torrent(write_tree(tmp_path / "Film.1999", files)))
+    sample = make_sample_film(tmp_path / "sample.mkv", 4, "160x90").path.read_bytes()
+    others = {"Renamed.mkv": files["Film.1999.mkv"], "Other.mkv": vary_film(video, 2), "Half.mkv": sample[:-5000]}
+    write_tree(tmp_path, others)
+    steps = [
+        [[str(tmp_path / "Film.1999" / name) for name in files], "Added Film (1999)."],
+        [[str(tmp_path / "Renamed.mkv")], "The library already has Film (1999)."],
+        [[str(tmp_path / "Other.mkv")], "Added Other."],
+        [[str(tmp_path / "Half.mkv")], f"its header declares {len(sample)}"],
+    ]
+
+    run_scenario("operator.uploadSelections", host, None, steps=steps)
+
+    films = list_films(host)
+    assert list(films) == ["Film (1999)", "Other"] and films["Film (1999)"]["film_id"] == film_id
+    assert read_film_files(host, film_id) == {"Film.1999.mkv": files["Film.1999.mkv"]}

@@ -1,4 +1,4 @@
-"""Trackers, web seeds and a lossy link on loopback, which record what they receive."""
+"""Trackers, web seeds, a DHT node and a lossy link on loopback, which record what they receive."""
 
 import random
 import re
@@ -11,6 +11,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from socketserver import BaseRequestHandler, UDPServer
 from typing import Any
 from urllib.parse import parse_qsl, unquote, urlsplit
 
@@ -90,6 +91,34 @@ def serve_files(directory: Path) -> Responder:
 
 def redirect_to(url: str) -> Responder:
     return lambda request: (302, {"Location": url + request.path}, b"moved")
+
+
+@dataclass
+class DhtNode:
+    address: str
+    # In hexadecimal, those of all queries.
+    info_hashes: set[str] = field(default_factory=set)
+
+
+@contextmanager
+def run_dht_node() -> Iterator[DhtNode]:
+    """Yield a node that answers every query, and knows no other node and no peer."""
+
+    class Handler(BaseRequestHandler):
+        def handle(self) -> None:
+            query = libtorrent.bdecode(self.request[0])
+            if info_hash := query[b"a"].get(b"info_hash"):
+                node.info_hashes.add(info_hash.hex())
+            reply = {"t": query[b"t"], "y": "r", "r": {"id": b"n" * 20, "token": b"token", "nodes": b""}}
+            self.request[1].sendto(libtorrent.bencode(reply), self.client_address)
+
+    with UDPServer(("127.0.0.4", 0), Handler) as server:
+        node = DhtNode(f"127.0.0.4:{server.server_address[1]}")
+        threading.Thread(target=server.serve_forever, args=(0.05,), daemon=True).start()
+        try:
+            yield node
+        finally:
+            server.shutdown()
 
 
 @contextmanager

@@ -1,3 +1,5 @@
+#include <thread>
+
 #include "member_fixture.hpp"
 
 namespace playhead {
@@ -67,6 +69,8 @@ TEST_F(ProgressTest, APausedViewingDoesNotOverwriteAnother) {
     ASSERT_EQ(send_statement(paused, paused.hosts[0]), "ok");
     cluster.time.advance(5s);
     if (heartbeat == 0) {
+      // Timestamps come from the real clock, ahead of which a host gets by 1 ms for each position in virtual time.
+      std::this_thread::sleep_for(50ms);
       set_progress("film", {{"position_s", 300}});
     }
   }
@@ -164,6 +168,23 @@ TEST_F(ProgressTest, SeriesAreGroupedAndInNumericOrder) {
   EXPECT_EQ(get_progress(0, ada, "s2").at("next_episode"), nullptr);
   cluster.remove_film(0, "e10");
   EXPECT_EQ(get_progress(0, ada, "e2").at("next_episode").at("film_id"), "s2");
+}
+
+TEST_F(ProgressTest, SeriesWithOneNameAndDifferentIdsStayApart) {
+  start_hosts(1);
+  const auto add_episode = [this](const std::string& id, const std::string& title, const Json& patch) {
+    add_film(id, title);
+    ASSERT_EQ(call_admin(0, {"PATCH", "/v1/films/" + id, {}, patch.dump()}).status, 200);
+  };
+  add_episode("old1", "Office S01E01", {{"external_ids", {{"tvdb", "1"}}}});
+  const Json series_id = get_progress(0, ada, "old1").at("series_id");
+  add_episode("new1", "Office S01E01", {{"year", 2005}, {"external_ids", {{"tvdb", "2"}}}});
+  add_episode("new2", "Office S01E02", {{"external_ids", {{"imdb", "tt2"}, {"tvdb", "2"}}}});
+  add_film("old3", "Office S01E03");
+  EXPECT_THAT(list_titles("/v1/titles?kind=series"), ElementsAre("Office", "Office (2005)"));
+  EXPECT_EQ(get_progress(0, ada, "old1").at("series_id"), series_id);
+  EXPECT_EQ(get_progress(0, ada, "old1").at("next_episode").at("film_id"), "old3");
+  EXPECT_EQ(get_progress(0, ada, "new1").at("next_episode").at("film_id"), "new2");
 }
 
 TEST_F(ProgressTest, TheListFollowsEachChangeOfATitleOrOfItsMetadata) {

@@ -72,6 +72,49 @@ TEST(UploadPlanTest, NumberedFilesAreTheEpisodesOfTheirDirectory) {
                    {"Anime - 02", {"2.mkv", "Subs/Episode 2.srt"}}}));
 }
 
+TEST(UploadPlanTest, TheDirectoryOfASeriesAddsItsYearOrCountry) {
+  EXPECT_EQ(plan_paths({"/Office (2001)/Season 1/Office.S01E01.720p.mkv", "/Office (US)/office S01E01 Pilot.mkv",
+                        "/Other (2001)/Show S01E01.mkv"}),
+            (Films{{"Office (2001) S01E01", {"Office.S01E01.720p.mkv"}},
+                   {"Office (US) S01E01 Pilot", {"office S01E01 Pilot.mkv"}},
+                   {"Show S01E01", {"Show S01E01.mkv"}}}));
+}
+
+TEST(UploadPlanTest, AnEpisodeWithoutASeasonHasThatOfItsDirectory) {
+  EXPECT_EQ(
+      plan_paths({"/Show/Season 1/Show - Ep 3.mkv", "/Show/Season 2/Show - 03.mkv", "/Show/Season 2/Show 04 Four.mkv",
+                  "/Show/Season 3 (1996)/1.mkv", "/Show/Show Season 4/01.mkv"}),
+      (Films{{"Show S01E03", {"Show - Ep 3.mkv"}},
+             {"Show S02E03", {"Show - 03.mkv"}},
+             {"Show S02E04 Four", {"Show 04 Four.mkv"}},
+             {"Show S03E01", {"1.mkv"}},
+             {"Show S04E01", {"01.mkv"}}}));
+}
+
+TEST(UploadPlanTest, EditionsShareAPosterAndAnNfoFileButNoSubtitles) {
+  EXPECT_EQ(plan_paths({"/A/A (1982) - Long.mkv", "/A/A (1982) {edition-Short}.mkv", "/A/movie.nfo", "/A/poster.jpg",
+                        "/A/English.srt"}),
+            (Films{{"A (1982) - Long", {"A (1982) - Long.mkv", "poster.jpg", "movie.nfo"}},
+                   {"A (1982) {edition-Short}", {"A (1982) {edition-Short}.mkv", "poster.jpg", "movie.nfo"}},
+                   {"", {"/A/English.srt"}}}));
+}
+
+TEST(UploadPlanTest, TheDiscsOfAFilmShareItsNameAndItsNfoFile) {
+  EXPECT_EQ(plan_paths({"/A (1999)/CD1/a.avi", "/A (1999)/CD2/b.avi", "/A (1999)/movie.nfo", "/m/B-cd1.avi",
+                        "/m/B-cd2.avi", "/m/B-cd2.srt", "/m/B.nfo", "/m/Other.nfo", "/C/cd1.avi", "/C/cd2.avi"}),
+            (Films{{"A (1999) CD1", {"a.avi", "movie.nfo"}},
+                   {"A (1999) CD2", {"b.avi", "movie.nfo"}},
+                   {"B-cd1", {"B-cd1.avi", "B.nfo"}},
+                   {"B-cd2", {"B-cd2.avi", "B-cd2.srt", "B.nfo"}},
+                   {"C cd1", {"cd1.avi"}},
+                   {"C cd2", {"cd2.avi"}},
+                   {"", {"/m/Other.nfo"}}}));
+}
+
+TEST(UploadPlanTest, ANameThatIsNotUtf8IsReadAsWindows1252) {
+  EXPECT_EQ(plan_paths({"/Café/Season 1/01 \xC9t\xE9.mkv"}), (Films{{"Café S01E01 Été", {"01 Été.mkv"}}}));
+}
+
 TEST(UploadPlanTest, ADiscIsOneFilm) {
   EXPECT_EQ(plan_paths({"/Dvd/VIDEO_TS/VTS_01_1.VOB", "/Dvd/VIDEO_TS/VTS_01_2.VOB", "/Dvd/VIDEO_TS/VTS_02_1.VOB!",
                         "/Disc/BDMV/STREAM/00001.m2ts!", "/Disc/BDMV/STREAM/00002.m2ts"}),

@@ -4,6 +4,7 @@
 
 #include "media/release/metadata_patch.hpp"
 #include "media/release/release_format.hpp"
+#include "media/release/release_name.hpp"
 
 namespace playhead {
 namespace {
@@ -20,6 +21,23 @@ TEST(FilmMetadataTest, ATitleStatesItsSeriesSeasonAndEpisode) {
   EXPECT_EQ(parse_title_metadata("Room - 104 S02E03").series, "Room - 104");
   EXPECT_EQ(Json(parse_title_metadata("Show (2005) - 11")),
             Json({{"series", "Show (2005)"}, {"episode", 11}, {"year", 2005}}));
+}
+
+TEST(FilmMetadataTest, DatesAndDiscsAreEpisodes) {
+  for (const char* name : {"Show.2024.03.15.Guest.1080p.WEB", "Show - 2024-03-15 - Guest", "Show 2024.03.15"}) {
+    EXPECT_EQ(Json(parse_title_metadata(clean_release_name(name))),
+              Json({{"series", "Show"}, {"season", 2024}, {"episode", 315}}))
+        << name;
+  }
+  for (const char* name :
+       {"Film.2001.DVDRip.XviD-GRP.CD2", "Film (2001) - cd2", "Film (2001) [CD2]", "Film 2001 Disc 2"}) {
+    EXPECT_EQ(Json(parse_title_metadata(clean_release_name(name))),
+              Json({{"series", "Film (2001)"}, {"episode", 2}, {"year", 2001}}))
+        << name;
+  }
+  for (const char* name : {"Disco 2", "The Disc 2 Story", "CD2", "2024-03-15", "Show.E01.720p.CD2"}) {
+    EXPECT_NE(parse_title_metadata(clean_release_name(name)).episode, 2) << name;
+  }
 }
 
 TEST(FilmMetadataTest, ANumberInTheTitleOfAFilmIsNoEpisode) {

@@ -3,6 +3,7 @@ import { sha1 } from "@noble/hashes/legacy.js";
 
 import { PlayheadError, sleepFor, type ApiRequest } from "../../library/api.js";
 import { getFilmPath, type FleetClient } from "../../library/fleet_client.js";
+import { readDeclaredSize } from "./declared_size.js";
 
 const PIECE_SIZE = 4 << 20;
 const MAX_NFO_SIZE = 1 << 20;
@@ -155,6 +156,56 @@ async function completeFilm(
   }
 }
 
+async function isStoredEqually(
+  fleet: FleetClient,
+  filmId: string,
+  fileIndex: number,
+  video: File,
+  onProgress: ProgressListener,
+): Promise<boolean> {
+  for (let offset = 0; offset < video.size; offset += PIECE_SIZE) {
+    onProgress(`Comparing ${video.name}`, offset, video.size);
+    const local = new Uint8Array(await video.slice(offset, offset + PIECE_SIZE).arrayBuffer());
+    const path = `${getFilmPath(filmId)}/files/${fileIndex}?offset=${offset}&size=${local.length}`;
+    const request: ApiRequest = { readBody: (response) => response.arrayBuffer(), timeoutMs: PART_TIMEOUT_MS };
+    const stored = new Uint8Array(await fleet.callApi<ArrayBuffer>(path, request));
+    if (local.some((byte, index) => byte !== stored[index])) {
+      return false;
+    }
+  }
+  return true;
+}
+
+/**
+ * Completes the film of a torrent whose video is `video`. Returns undefined if there is none, or if `selectedFiles` lack
+ * a file that shares a piece with the video. The hosts verify each part against the torrent.
+ */
+async function completeTorrentFilm(
+  fleet: FleetClient,
+  video: File,
+  selectedFiles: File[],
+  onProgress: ProgressListener,
+): Promise<UploadResult | undefined> {
+  const { film_ids } = await fleet.callApi<{ film_ids: string[] }>(`/v1/uploads/matches?size=${video.size}`);
+  const localFiles = [video, ...selectedFiles.filter(({ size }) => size !== video.size)];
+  for (const filmId of film_ids) {
+    try {
+      const path = `${getFilmPath(filmId)}/files`;
+      const [file] = (await fleet.callApi<{ files: { file_index: number; is_stored: boolean }[] }>(path)).files;
+      const completion = file.is_stored ? undefined : await completeFilm(fleet, filmId, localFiles, onProgress);
+      if (await isStoredEqually(fleet, filmId, file.file_index, video, onProgress)) {
+        const [title, hasChanged] = completion ?? (await completeFilm(fleet, filmId, localFiles, onProgress));
+        return { title, hasChanged, warnings: [] };
+      }
+    } catch (error) {
+      if (!["source_damaged", "not_found", "conflict"].includes(PlayheadError.from(error).code)) {
+        throw error;
+      }
+    }
+  }
+  return undefined;
+}
+
 /** Resolves once the film is kept. Repeating it with the same files resumes it. */
 export async function uploadFilm(
   fleet: FleetClient,
@@ -162,6 +213,16 @@ export async function uploadFilm(
   selectedFiles: File[],
   onProgress: ProgressListener,
 ): Promise<UploadResult> {
+  const video = selectedFiles[film.files[0].index];
+  const completed = await completeTorrentFilm(fleet, video, selectedFiles, onProgress);
+  if (completed) {
+    return completed;
+  }
+  const declaredSize = await readDeclaredSize(video);
+  if (declaredSize > video.size) {
+    const message = `it is incomplete: it has ${video.size} bytes, and its header declares ${declaredSize}`;
+    throw PlayheadError.createFatal("source_damaged", message);
+  }
   const files = [];
   for (const { index, path } of film.files) {
     const file = selectedFiles[index];

@@ -89,6 +89,16 @@ export async function uploadFilms(driver, { paths, directory, poster_path }) {
   await reply;
 }
 
+/** Each of `steps` has the paths of one selection, and a text that the page then shows. */
+export async function uploadSelections(driver, { steps }) {
+  await driver.openOperatorPage("library");
+  for (const [paths, text] of steps) {
+    await (await driver.page.waitForSelector("input[name=videos]")).uploadFile(...paths);
+    await driver.waitForText(text, "[aria-label='Upload films']");
+    await driver.page.waitForSelector("[aria-label='Upload films'] button:enabled");
+  }
+}
+
 export async function keepAndPrepareFilm(driver) {
   const { page } = driver;
   await driver.openOperatorPage("library");
