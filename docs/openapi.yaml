@@ -321,6 +321,7 @@ paths:
                       path: {type: string}
                       size: {type: integer, minimum: 1}
                       piece_hashes: {type: string, description: "In base64, the SHA-1 of each 4 MiB. The last is padded with zeros."}
+                allow_incomplete: {type: boolean, description: Otherwise a video with a whole piece of zeros is refused as `source_damaged`.}
                 nfo_files:
                   type: array
                   maxItems: 2
@@ -1419,7 +1420,7 @@ components:
         message: {type: string}
         restate_token: {type: string, description: With `restate_required`.}
         should_reopen: {const: true, description: "With `no_quorum`, if most of the viewing's hosts have left the fleet."}
-        reason: {enum: [profile_changed, partition, member_revoked, link_revoked, device_removed, stream_limit, expired, secret_retired]}
+        reason: {enum: [profile_changed, partition, member_revoked, link_revoked, device_removed, device_expired, incomplete_file, stream_limit, expired, secret_retired]}
         available_renditions: {type: array, items: {type: string}, description: With `over_capacity`.}
 
     Statement:

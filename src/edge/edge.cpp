@@ -155,7 +155,8 @@ struct Edge::Parts {
   ViewingTable viewings{host.loop, host.owners, host.options, encode_hex(host.generate_bytes(8))};
   FleetClock clock{host.rpc, host.membership};
   StreamLimiter limiter{host.rpc, host.membership, host.options.max_streams_per_member};
-  AccessControl access{host.loop, host.secrets, host.revocations, clock, viewings, limiter};
+  DeviceLeases leases{host.loop, host.members, host.options.device_grace_period};
+  AccessControl access{host.loop, host.secrets, host.revocations, clock, viewings, limiter, leases};
   ProgressRecorder progress{host.loop, host.catalogue, viewings, host.members, limiter};
   GenerationRegister generations{rpc, host.membership, viewings};
   LinkHomes link_homes{rpc, host.membership, viewings};
@@ -191,7 +192,7 @@ struct Edge::Parts {
                                host.members, host.begin_drain, host.describe_roles};
   ImportPacer import_pacer{host.loop, viewings, host.options};
   MemberRoutes member_routes{
-      {film_context, host.secrets, host.revocations, host.members, access, progress, viewing_api, file_api}};
+      {film_context, host.secrets, host.revocations, host.members, access, leases, progress, viewing_api, file_api}};
   Router router{access, list_routes()};
 };
 

@@ -14,6 +14,10 @@ void declare_settings(EdgeOptions& options, Settings& settings) {
         3600},
        {"edge.viewing_lifetime_s", &options.viewing_lifetime,
         "A viewing or link ends this long after it was opened, plus the film's duration.", 1, 366 * 24 * 3600},
+       {"edge.device_grace_s", &options.device_grace_period,
+        "A member's devices stop working this long after the expiry of the token that the member has used last, and "
+        "resume with the next valid token. Set it alike on every host.",
+        0, 10 * 366 * 24 * 3600},
        {"edge.drain_timeout_s", &options.drain_timeout,
         "The longest time for which a stopping host waits for its viewers to move to other hosts.", 0, 3600},
        {"edge.target_viewing_count", &options.target_viewing_count,

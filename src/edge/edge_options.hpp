@@ -8,6 +8,7 @@ struct EdgeOptions {
   Duration hold_timeout = 7s;
   Duration viewing_expiry = 60s;
   Duration viewing_lifetime = 24h;
+  Duration device_grace_period = 30 * 24h;
   Duration drain_timeout = 12s;
   std::int64_t target_viewing_count = 20;
   /// Off, because a busy host's cache evicts a segment before its viewer asks for it, which then is fetched twice. Turn

@@ -17,6 +17,7 @@ class MemberRoutes {
     Revocations& revocations;
     MemberStore& members;
     AccessControl& access;
+    DeviceLeases& leases;
     ProgressRecorder& recorder;
     ViewingApi& viewing_api;
     FileApi& file_api;
@@ -36,8 +37,9 @@ class MemberRoutes {
   BrowseApi browse_api_{edge_.films, browser_, edge_.members};
   DeviceRegistry devices_{edge_.films.loop, edge_.secrets, edge_.revocations, edge_.access, edge_.members};
   PairingService pairings_{edge_.films.rpc, edge_.films.membership, devices_};
-  DeviceApi device_api_{edge_.films.loop, edge_.films.membership, devices_, pairings_};
-  DeviceLinks links_{edge_.films, edge_.secrets, edge_.access, devices_, browser_, edge_.viewing_api, edge_.file_api};
+  DeviceApi device_api_{edge_.films.loop, edge_.films.membership, devices_, edge_.leases, pairings_};
+  DeviceLinks links_{edge_.films, edge_.secrets, edge_.access,      edge_.leases,
+                     devices_,    browser_,      edge_.viewing_api, edge_.file_api};
   WebDavTree tree_{edge_.films.catalogue, browser_};
   StremioAddon addon_{edge_.films.catalogue, browser_};
 };

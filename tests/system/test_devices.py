@@ -11,7 +11,7 @@ import pytest
 from stock_players import Mpv, Vlc
 
 from harness import make_sample_film, run_command, send_request, wait_until
-from harness.browser import X264_CONFIG
+from harness.browser import X264_CONFIG, run_scenario
 from harness.releases import seed_release
 
 STREMIO_CLIENT = Path(__file__).parents[2] / "web/tests/stremio_client.js"
@@ -120,7 +120,9 @@ def test_vlc_browses_the_tree_and_starts_at_the_position(series_host, member, ca
 
 
 @pytest.mark.parametrize("link_name", ["original", "source.m3u8"])
-def test_film_stopped_in_mpv_resumes_at_another_host_after_a_crash(environment, small_film, call_as_member, link_name):
+def test_film_stopped_in_mpv_resumes_at_another_host_after_a_crash(
+    environment, small_film, member, call_as_member, link_name
+):
     cluster = environment.start_cluster(3, X264_CONFIG)
     film_id = cluster.add_film(environment.start_swarm(small_film.path, throughput_ratio=1000).torrent_path)
     url = call_as_member(cluster.hosts[0], "POST", "/v1/me/devices")["url"]
@@ -139,6 +141,9 @@ def test_film_stopped_in_mpv_resumes_at_another_host_after_a_crash(environment, 
     home.kill()
     other = cluster.list_running_hosts()[0]
     assert get_position_s(other) == pytest.approx(stopped_at_s, abs=10)
+    token = other.make_token("viewer", "--member", member)
+    resumed_at_s = run_scenario("sofa.readFirstPosition", other, film_id, viewer_token=token)
+    assert resumed_at_s == pytest.approx(stopped_at_s, abs=10)
 
 
 @pytest.mark.xfail(reason="mpv sends no request for a seek within its cache", raises=AssertionError, strict=True)

@@ -51,13 +51,14 @@ std::string find_client_address(const HttpRequest& request) {
 }
 
 AccessControl::AccessControl(EventLoop& loop, const Secrets& secrets, Revocations& revocations, FleetClock& clock,
-                             ViewingTable& viewings, StreamLimiter& limiter)
+                             ViewingTable& viewings, StreamLimiter& limiter, DeviceLeases& leases)
     : loop_(loop),
       secrets_(secrets),
       revocations_(revocations),
       clock_(clock),
       viewings_(viewings),
       limiter_(limiter),
+      leases_(leases),
       initial_clock_offset_s_(get_unix_time_s() - get_steady_time_s()) {
   loop.supervise("edge.check_access", [this] { return check_periodically(); });
 }
@@ -87,6 +88,12 @@ Task<HttpResponse> AccessControl::authorize_and_handle(Role role, const Handler&
       throw Error(ErrorCode::cancelled, "the client disconnected before its command began");
     }
     co_return co_await handler(request);
+  }
+  require_access();
+  if (claims.device.empty()) {
+    leases_.record_token_use(claims);
+  } else {
+    co_await leases_.require_lease(claims);
   }
   co_return co_await handle_while_permitted(require_access, handler, request);
 }

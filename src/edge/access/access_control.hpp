@@ -1,6 +1,7 @@
 #pragma once
 
 #include "catalogue/revocations.hpp"
+#include "edge/access/device_leases.hpp"
 #include "edge/access/fleet_clock.hpp"
 #include "edge/access/stream_limiter.hpp"
 #include "edge/api_request.hpp"
@@ -23,7 +24,7 @@ class AccessControl {
   using Handler = std::function<Task<HttpResponse>(const ApiRequest&)>;
 
   AccessControl(EventLoop& loop, const Secrets& secrets, Revocations& revocations, FleetClock& clock,
-                ViewingTable& viewings, StreamLimiter& limiter);
+                ViewingTable& viewings, StreamLimiter& limiter, DeviceLeases& leases);
 
   /// Sets the request's `claims` if `role` needs a token, or its `viewing` if the path has a viewing id, and calls
   /// `handler`. Throws ErrorCode::unauthorized, forbidden, not_found or viewing_closed.
@@ -88,6 +89,7 @@ class AccessControl {
   FleetClock& clock_;
   ViewingTable& viewings_;
   StreamLimiter& limiter_;
+  DeviceLeases& leases_;
   /// The Unix time minus the steady clock at the start, which reveals a later step of the system clock.
   double initial_clock_offset_s_;
   std::vector<ActiveRequest> active_requests_;

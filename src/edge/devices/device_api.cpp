@@ -35,6 +35,15 @@ Task<HttpResponse> DeviceApi::list_devices(const ApiRequest& request) {
   co_return make_private_response(body);
 }
 
+Task<> DeviceApi::prepare_addition(const TokenClaims& claims) {
+  require_device_manager(claims);
+  // Such a host would accept a browser's token, and enforce neither its removal nor its lease.
+  if (membership_.has_previous_release()) {
+    throw Error(ErrorCode::catalogue_unavailable, "devices can be added once every host has been upgraded");
+  }
+  co_await leases_.renew_lease(claims);
+}
+
 Task<HttpResponse> DeviceApi::add_player(const ApiRequest& request) {
   static const std::regex rendition_pattern("original|auto|source|[1-9][0-9]{2,3}p");
   const RequestBody body(request.http.body);
@@ -45,6 +54,7 @@ Task<HttpResponse> DeviceApi::add_player(const ApiRequest& request) {
         fmt::format("rendition must be original, auto, source or a height such as 720p, not '{:.100}'", rendition));
   }
   const std::string name = get_string_or(body, "name", "Player");
+  co_await prepare_addition(request.claims);
   const auto [device, secret] = co_await devices_.add_player(request.claims, name, rendition);
   const std::string url = make_device_url(membership_, secret) + "/";
   Json reply = device.describe();
@@ -97,6 +107,7 @@ Task<HttpResponse> DeviceApi::poll_pairing(const ApiRequest& request) {
 Task<HttpResponse> DeviceApi::approve_pairing(const ApiRequest& request) {
   const RequestBody body(request.http.body);
   const std::string name = get_string_or(body, "name", "");
+  co_await prepare_addition(request.claims);
   co_return make_json_response(co_await pairings_.approve_pairing(request.claims, body.get_string("code"), name));
 }
 

@@ -8,8 +8,9 @@ namespace playhead {
 /// The routes with which a member adds, pairs, lists and removes devices.
 class DeviceApi {
  public:
-  DeviceApi(EventLoop& loop, const Membership& membership, DeviceRegistry& devices, PairingService& pairings)
-      : loop_(loop), membership_(membership), devices_(devices), pairings_(pairings) {}
+  DeviceApi(EventLoop& loop, const Membership& membership, DeviceRegistry& devices, DeviceLeases& leases,
+            PairingService& pairings)
+      : loop_(loop), membership_(membership), devices_(devices), leases_(leases), pairings_(pairings) {}
 
   Task<HttpResponse> list_devices(const ApiRequest& request);
   Task<HttpResponse> add_player(const ApiRequest& request);
@@ -21,9 +22,13 @@ class DeviceApi {
   Task<HttpResponse> approve_pairing(const ApiRequest& request);
 
  private:
+  /// Renews the lease of the member of `claims`. Throws if that member cannot add a device now.
+  Task<> prepare_addition(const TokenClaims& claims);
+
   EventLoop& loop_;
   const Membership& membership_;
   DeviceRegistry& devices_;
+  DeviceLeases& leases_;
   PairingService& pairings_;
 };
 

@@ -53,6 +53,7 @@ Task<HttpResponse> DeviceLinks::authorize_and_handle(Handler handler, const ApiR
     }
   };
   require_access();
+  co_await leases_.require_lease(authorized.api.claims);
   HttpResponse response = co_await handler(authorized);
   require_access();
   response.headers.insert(

@@ -27,11 +27,12 @@ class DeviceLinks {
  public:
   using Handler = std::function<Task<HttpResponse>(const DeviceRequest&)>;
 
-  DeviceLinks(FilmApiContext& films, const Secrets& secrets, AccessControl& access, DeviceRegistry& devices,
-              TitleBrowser& browser, ViewingApi& viewing_api, FileApi& file_api)
+  DeviceLinks(FilmApiContext& films, const Secrets& secrets, AccessControl& access, DeviceLeases& leases,
+              DeviceRegistry& devices, TitleBrowser& browser, ViewingApi& viewing_api, FileApi& file_api)
       : films_(films),
         secrets_(secrets),
         access_(access),
+        leases_(leases),
         devices_(devices),
         browser_(browser),
         viewing_api_(viewing_api),
@@ -49,6 +50,7 @@ class DeviceLinks {
   FilmApiContext& films_;
   const Secrets& secrets_;
   AccessControl& access_;
+  DeviceLeases& leases_;
   DeviceRegistry& devices_;
   TitleBrowser& browser_;
   ViewingApi& viewing_api_;

@@ -18,7 +18,6 @@ constexpr std::int64_t max_recent_removal_count = 30;
 constexpr std::int64_t removal_window_days = 30;
 constexpr Duration browser_token_lifetime = 10 * 365 * 24h;
 constexpr std::string_view signature_purpose = "device-v1";
-constexpr std::string_view device_prefix = "device/";
 
 std::string compute_device_id(std::string_view secret) {
   return encode_base64url(compute_sha256(secret).substr(0, id_byte_count));
@@ -26,7 +25,7 @@ std::string compute_device_id(std::string_view secret) {
 
 /// No member's record has such a name, because an AccountId has no dot.
 std::string get_player_record(const std::string& id) { return "device." + id; }
-std::string get_field_name(const std::string& id) { return std::string(device_prefix) + id; }
+std::string get_field_name(const std::string& id) { return std::string(device_field_prefix) + id; }
 
 /// Undoes what a user may have made of a secret in typing it.
 std::string normalize_secret(std::string secret) {
@@ -142,7 +141,7 @@ Task<Device> DeviceRegistry::add_device(TokenClaims owner, Device device) {
   }
   const Timestamp now = members_.make_timestamp();
   const auto is_recent_removal = [now](const auto& field) {
-    return field.first.starts_with(device_prefix) && field.second.value == "null" &&
+    return field.first.starts_with(device_field_prefix) && field.second.value == "null" &&
            field.second.written_at > now - removal_window_days * 24 * 3600 * 1000;
   };
   if (std::ranges::count_if(fields, is_recent_removal) >= max_recent_removal_count) {
@@ -162,7 +161,7 @@ Task<Device> DeviceRegistry::add_device(TokenClaims owner, Device device) {
 std::vector<Device> DeviceRegistry::select_devices(const Fields& fields) const {
   std::multimap<Timestamp, Device> by_time;
   for (const auto& [name, field] : fields) {
-    if (name.starts_with(device_prefix) && field.value != "null") {
+    if (name.starts_with(device_field_prefix) && field.value != "null") {
       by_time.emplace(field.written_at, Json::parse(field.value));
     }
   }

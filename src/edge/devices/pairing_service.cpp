@@ -75,7 +75,6 @@ Task<Json> PairingService::poll_pairing(const std::string& secret) {
 }
 
 Task<Json> PairingService::approve_pairing(TokenClaims owner, const std::string& code, const std::string& name) {
-  require_device_manager(owner);
   return call_first_host(approve_method,
                          {normalize_code(code), make_label(name, max_name_size), *owner.subject, owner.issued_at_s});
 }

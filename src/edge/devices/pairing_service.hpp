@@ -19,8 +19,8 @@ class PairingService {
   Task<Json> begin_pairing(const std::string& name, std::string address);
   /// Returns {"state"}, with "token" and "device_id" once approved. Throws ErrorCode::not_found.
   Task<Json> poll_pairing(const std::string& secret);
-  /// Returns Device::describe(). An empty `name` keeps the browser's own. Throws ErrorCode::not_found or
-  /// limit_exceeded.
+  /// `owner` must have passed require_device_manager(). Returns Device::describe(). An empty `name` keeps the browser's
+  /// own. Throws ErrorCode::not_found or limit_exceeded.
   Task<Json> approve_pairing(TokenClaims owner, const std::string& code, const std::string& name);
 
  private:

@@ -77,7 +77,8 @@ def test_old_tv_pairs_finds_a_film_and_plays_it_with_a_remote_control(host, film
     assert "Uncaught" not in tv.log_path.read_text()
 
 
-def test_member_signs_in_a_tv_adds_a_player_and_removes_both(host, film_id, token):
+def test_member_signs_in_a_tv_adds_a_player_and_removes_both(host, film_id):
+    token = host.make_token("viewer", "--member", "Zoë Ж")
     run_scenario("sofa.manageDevices", host, film_id, device="phone", viewer_token=token)
     assert call_as_member(host, token, "GET", "/v1/me/devices")["devices"] == []
 

@@ -1,3 +1,5 @@
+#include <thread>
+
 #include <boost/algorithm/string/case_conv.hpp>
 
 #include "member_fixture.hpp"
@@ -45,6 +47,17 @@ struct DevicesTest : MemberTest {
     const Json pairing = begin_pairing(0);
     EXPECT_EQ(approve(0, token, pairing.at("code")), 200);
     return parse_body(poll(0, pairing.at("secret")));
+  }
+  /// Returns once the token that ada has used last has expired, by the real clock.
+  void use_and_outlive_token() {
+    std::string token;
+    do {
+      token = issue_token(secrets, {.role = Role::viewer, .subject = "ada"}, 1s);
+    } while (try_token(0, token) != "ok");
+    cluster.time.advance(1s);
+    while (try_token(0, token) == "ok") {
+      std::this_thread::sleep_for(100ms);
+    }
   }
   std::size_t count_devices(int number, const std::string& token) {
     return call_json(number, token, "GET", "/v1/me/devices").at("devices").size();
@@ -108,6 +121,55 @@ TEST_F(DevicesTest, RevokingTheMemberEndsAllDevicesAlsoAfterAReadmission) {
   EXPECT_EQ(try_token(2, browser), "member_revoked");
   ada = make_token("ada");
   EXPECT_EQ(count_devices(1, ada), 0);
+  EXPECT_EQ(try_player(1, add_player(ada)), "ok");
+}
+
+TEST_F(DevicesTest, DevicesStopAfterTheMembersLastTokenAndResumeWithTheNext) {
+  options.device_grace_period = 0s;
+  start_hosts(3);
+  const Player player = add_player(ada);
+  const std::string browser = pair_browser(ada).at("token");
+  use_and_outlive_token();
+  ASSERT_EQ(try_token(1, bob), "ok");
+  for (const int number : {0, 1, 2}) {
+    EXPECT_EQ(try_player(number, player), "device_expired");
+    EXPECT_EQ(get_reason(fetch(number, player.path + "play/film/360p.m3u8")), "device_expired");
+    EXPECT_EQ(try_token(number, browser), "device_expired");
+    cluster.time.advance(1s);
+  }
+  ASSERT_EQ(try_token(2, ada), "ok");
+  cluster.time.advance(1s);
+  EXPECT_EQ(try_player(0, player), "ok");
+  EXPECT_EQ(try_token(1, browser), "ok");
+}
+
+TEST_F(DevicesTest, DevicesOutlastAShortTokenByTheGracePeriod) {
+  start_hosts(1);
+  const Player player = add_player(ada);
+  const auto set_token_expiry = [&](Duration age, int written_at) {
+    const std::string fields = encode_fields({{identify_member({.subject = "ada"}, "").value + "/token_expires_at_s",
+                                               {std::llround(1000 * get_unix_time_s()) + written_at,
+                                                std::to_string(std::llround(get_unix_time_s() - to_seconds(age)))}}});
+    const Json body = {{"entries", Json::array({{{"fields", fields}}})}};
+    ASSERT_EQ(call_admin(0, {"POST", "/v1/member-state", {}, body.dump()}).status, 200);
+  };
+  set_token_expiry(31 * 24h, 10'000);
+  EXPECT_EQ(try_player(0, player), "device_expired");
+  set_token_expiry(29 * 24h, 20'000);
+  EXPECT_EQ(try_player(0, player), "ok");
+}
+
+TEST_F(DevicesTest, NoDeviceIsAddedWhileAHostWouldIgnoreItsRemoval) {
+  start_hosts(2);
+  cluster.fleet_version = 0;
+  restart_host(1);
+  cluster.fleet_version = current_fleet_version;
+  cluster.time.advance(5s);
+  const Json code = begin_pairing(0).at("code");
+  EXPECT_EQ(call(0, ada, "POST", "/v1/me/devices").status, 503);
+  EXPECT_EQ(approve(0, ada, code), 503);
+  restart_host(1);
+  cluster.time.advance(5s);
   EXPECT_EQ(try_player(1, add_player(ada)), "ok");
 }
 

@@ -18,6 +18,8 @@ export const SKIP_S = 10;
 const SEEK_TOLERANCE_SHARE = 1 / 500;
 const MIN_SEEK_TOLERANCE_S = 2;
 const MAX_SEEK_TOLERANCE_S = 15;
+/** A stored position is up to about 5 s early, and a member loses at most 10 s. */
+const RESUME_TOLERANCE_S = 5;
 const SKIP_ROW_INTERVAL_MS = 1000;
 
 const latestSkips = new WeakMap<Player, { targetS: number; timeMs: number }>();
@@ -28,7 +30,7 @@ function createRange(positionS: number, toleranceS: number): SeekRange {
 
 /** A resumed film may repeat a little, and never skips. */
 export function getResumeRange(positionS: number): SeekRange {
-  return { minS: positionS - MAX_SEEK_TOLERANCE_S, maxS: positionS };
+  return { minS: positionS - RESUME_TOLERANCE_S, maxS: positionS };
 }
 
 /** The film's start and its end are exact. */

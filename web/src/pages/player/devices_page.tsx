@@ -5,7 +5,7 @@ import { useContext, useState } from "preact/hooks";
 import type { PlayheadError } from "../../library/api.js";
 import { SessionContext, useAction, useResource } from "../shared/resource.js";
 import { ErrorMessage } from "../shared/shell.js";
-import { getMemberName } from "../shared/sign_in.js";
+import { getDisplayName } from "../shared/sign_in.js";
 import { describeError } from "./messages.js";
 import "./devices.css";
 
@@ -62,7 +62,7 @@ function ApprovalForm({ linkedCode, onChange }: { linkedCode: string; onChange: 
     <form class="panel device-form" onSubmit={approveCode}>
       <h2>Sign in a TV</h2>
       <label for="pairing-code" class="muted">
-        Enter the code that your own TV shows. It can then watch as <bdi>{getMemberName(token)}</bdi>.
+        Enter the code that your own TV shows. It can then watch as <bdi>{getDisplayName(token)}</bdi>.
       </label>
       <input
         id="pairing-code"
@@ -161,6 +161,7 @@ export function DevicesPage({ listUrl, linkedCode }: { listUrl: string; linkedCo
           <ArrowLeft size={16} /> All films
         </a>
       </div>
+      <p class="muted">If a device stops working, open the club’s link on your phone or computer again.</p>
       <DeviceError error={error} texts={{}} />
       <div class="device-forms">
         <ApprovalForm key={linkedCode} linkedCode={linkedCode} onChange={reload} />

@@ -30,6 +30,7 @@ const ERROR_TEXTS: Partial<Record<string, string>> = {
   member_revoked: "The club has ended your access. Ask the club if you think this is a mistake.",
   link_revoked: "The club has ended this viewing.",
   device_removed: "This device has been removed from your devices.",
+  device_expired: "Open the club’s link on your phone or computer, and this device works again.",
   stream_limit: "You are watching on another device.",
   unauthorized: "Your link has expired. Ask the club for a new link.",
   forbidden: "Your link is for another film. Ask the club for a link to this one.",

@@ -24,14 +24,25 @@ export const SERVER_URL = new URL(".", location.href).href.slice(0, -1);
 const SERVER_REFRESH_INTERVAL_MS = 30_000;
 const RETRY_INTERVAL_MS = 1000;
 
-/** Returns the `sub` claim, which stays the same when a member gets a new token. Tokens without one share "". */
-export function getMemberName(token: string): string {
+function readSubject(token: string, decodeBytes: (bytes: string) => string): string {
   try {
-    const claims = JSON.parse(atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"))) as { sub?: string };
-    return claims.sub ?? "";
+    const bytes = atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"));
+    return String((JSON.parse(decodeBytes(bytes)) as { sub?: string | number }).sub ?? "");
   } catch {
     return "";
   }
+}
+
+/**
+ * Returns the `sub` claim, which stays the same when a member gets a new token. Tokens without one share "". It has a
+ * character for each byte, as in the keys that browsers have stored.
+ */
+export function getMemberName(token: string): string {
+  return readSubject(token, (bytes) => bytes);
+}
+
+export function getDisplayName(token: string): string {
+  return readSubject(token, (bytes) => new TextDecoder().decode(Uint8Array.from(bytes, (byte) => byte.charCodeAt(0))));
 }
 
 function classifyRejection({ body }: PlayheadError): Rejection {

@@ -92,7 +92,7 @@ export async function resumeFilm(driver, { duration_s }) {
   await driver.page.waitForFunction(() => window.presentedFrames.length > 0);
   const [{ mediaTime }] = await driver.takeFrames();
   assert.ok(
-    mediaTime >= positionS - 16 && mediaTime <= positionS + 1,
+    mediaTime >= positionS - 10 && mediaTime <= positionS + 1,
     `left at ${positionS} s, resumed at ${mediaTime} s`,
   );
   await driver.waitForTone(1000);

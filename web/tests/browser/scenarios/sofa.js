@@ -14,6 +14,7 @@ export async function manageDevices(driver, { server_url, viewer_token, title })
 
   await page.bringToFront();
   await driver.openPage(`/#token=${viewer_token}&pair=BBBB-BBBB`);
+  await driver.waitForText("watch as Zoë Ж.");
   await driver.press("button::-p-text(Sign in the TV)");
   await driver.waitForText("That code is wrong");
   await page.goto(`${server_url}/#pair=${code}`);
@@ -90,12 +91,19 @@ export async function continueInAnotherBrowser(driver, { viewer_token, film_id, 
   await other.openFilmPage();
   await other.page.waitForFunction(() => window.presentedFrames.length > 0);
   const [{ mediaTime }] = await other.takeFrames();
-  assert.ok(mediaTime >= 35 && mediaTime <= 51, `resumed at ${mediaTime} s`);
+  assert.ok(mediaTime >= 45 && mediaTime <= 51, `resumed at ${mediaTime} s`);
   await other.waitForTone(FRENCH_TONE_HZ);
   await other.seekAndPlay(7);
   await other.pressControl("Pause");
   await driver.page.bringToFront();
   await driver.waitForText("Resume at 1:", "[aria-label='Continue watching']");
+}
+
+/** Returns the position of the first picture that a fresh browser shows. */
+export async function readFirstPosition(driver) {
+  await driver.openFilmPage();
+  await driver.page.waitForFunction(() => window.presentedFrames.length > 0);
+  return (await driver.takeFrames())[0].mediaTime;
 }
 
 /** Runs in the page. Returns the frame number that the visible tile of the sheet shows. */
