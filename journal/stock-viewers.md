@@ -33,3 +33,11 @@ was discarded because the shared machine's disk stopped responding: 128 violatio
 The policy was tuned on that one seed, so three new ones were run afterwards without a change: [24 runs](../docs/simulator.md#the-player-and-the-encoder), no violation.
 One seed of `seek-storm` stalled for 5.4 s in all with our own player, and for 1.1 s with stock viewers. In `evening-library` the stock runs made half the
 encoder work; in the first seed they made 7,364 segments of `source` against 1,686.
+
+## Stray requests in `source`
+
+Once kept films played `source`, one of three new seeds of `dithering` had 27 violations. An entry of `source` is a keyframe interval of up to 10 s, and the policy saw a
+stream continue only at its next entry. So it missed the returns from stray requests, took the stray stream for playback, and followed three probes as seeks. A further segment of the same interval now
+counts as the stream continuing. It refuses only probes: a real switch can arrive while the response for an interval is still requesting its segments.
+
+`evening-premiere` showed a gap in the checker instead. A playhead follows saved segments of another rendition after up to 10 s, and the checker allowed 2 s. It now accepts one late change for each switch.

@@ -68,10 +68,10 @@ LinkDecision LinkPolicy::decide_request(Ticket ticket, TimePoint now) {
   if (request.is_suspect || (request.is_video && relation == Relation::seek && is_suspect_jump(request))) {
     request.is_suspect = has_suspect_request_ = true;
     relation = Relation::duplicate;
-    if (latest_->ticket > ticket) {
+    if (latest_->last_index_ticket > ticket) {
       return {refuse};
     }
-  } else if (relation == Relation::continuation && std::exchange(has_suspect_request_, false)) {
+  } else if (is_progress(request, relation) && std::exchange(has_suspect_request_, false)) {
     suspicious_until_ = now + max_stray_duration;
   }
   const bool is_other_video = request.is_video && request.rendition != playhead_.rendition;
@@ -174,7 +174,9 @@ LinkPolicy::Relation LinkPolicy::classify_request(const OpenRequest& request, Ti
 
 std::optional<LinkDecision> LinkPolicy::delay_switch(Ticket ticket, Relation relation, TimePoint now) const {
   const OpenRequest& request = requests_.at(ticket);
-  if (latest_ && latest_->ticket > ticket && (request.is_preview || latest_->rendition != request.rendition)) {
+  // A player may switch while the response for an interval of `source` is still requesting its segments.
+  if (latest_ && (relation == Relation::duplicate ? latest_->last_index_ticket : latest_->ticket) > ticket &&
+      (request.is_preview || latest_->rendition != request.rendition)) {
     return LinkDecision{refuse};
   }
   for (const auto& [other_ticket, other] : requests_) {
@@ -221,9 +223,19 @@ bool LinkPolicy::has_settled(TimePoint now) const {
 void LinkPolicy::record_entry(Ticket ticket, Relation relation, TimePoint now) {
   const OpenRequest& request = requests_.at(ticket);
   if (relation == Relation::repetition) {
+    if (is_progress(request, relation)) {
+      latest_->last_index = request.index;
+      latest_->last_index_ticket = ticket;
+    }
     return;
   }
-  Entry entry{request.rendition, request.entry_start_s, request.entry_end_s, request.received_at, ticket};
+  Entry entry{request.rendition,
+              request.entry_start_s,
+              request.entry_end_s,
+              request.received_at,
+              ticket,
+              request.index,
+              ticket};
   if (relation == Relation::continuation) {
     entry.streak += latest_->rendition == entry.rendition ? latest_->streak : 0;
     received_end_s_ = std::max(received_end_s_, std::min(latest_->start_s, entry.start_s));
@@ -241,6 +253,11 @@ void LinkPolicy::record_entry(Ticket ticket, Relation relation, TimePoint now) {
   latest_ = std::move(entry);
 }
 
+bool LinkPolicy::is_progress(const OpenRequest& request, Relation relation) const {
+  return relation == Relation::continuation ||
+         (relation == Relation::repetition && request.index > latest_->last_index);
+}
+
 bool LinkPolicy::is_suspect_jump(const OpenRequest& request) const {
   // A player that seeks back into its buffer requests nothing there.
   const bool is_in_departed_buffer =
@@ -256,7 +273,10 @@ bool LinkPolicy::resume_departed_stream(Entry& entry, TimePoint now) {
     departure_ = latest_ ? std::optional(Departure{*latest_, received_end_s_, playback_, now}) : std::nullopt;
     return false;
   }
-  if (entry.rendition != departure_->entry.rendition || entry.start_s != departure_->entry.end_s) {
+  const Entry& departed = departure_->entry;
+  const bool continues =
+      entry.start_s == departed.end_s || (entry.start_s == departed.start_s && entry.last_index > departed.last_index);
+  if (entry.rendition != departed.rendition || !continues) {
     return false;
   }
   entry.streak += departure_->entry.streak;

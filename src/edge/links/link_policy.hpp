@@ -104,6 +104,9 @@ class LinkPolicy {
     double end_s = 0;
     TimePoint requested_at;
     Ticket ticket = 0;
+    /// The last segment of the entry that has been requested, and the first request for that.
+    SegmentIndex last_index;
+    Ticket last_index_ticket = 0;
     /// The number of consecutive entries in this rendition.
     std::int64_t streak = 1;
   };
@@ -124,6 +127,8 @@ class LinkPolicy {
   /// Returns whether the playhead follows a player that reads saved segments of another rendition.
   bool has_settled(TimePoint now) const;
   void record_entry(Ticket ticket, Relation relation, TimePoint now);
+  /// Returns whether `request` is for the next entry, or for a further segment of the latest interval of `source`.
+  bool is_progress(const OpenRequest& request, Relation relation) const;
   bool is_suspect_jump(const OpenRequest& request) const;
   /// Records the jump to `entry`, and returns whether it only returns from a stray request.
   bool resume_departed_stream(Entry& entry, TimePoint now);

@@ -276,6 +276,32 @@ TEST_F(LinkPolicyTest, ProbesBetweenSavedStrayRequestsStartNoEncoder) {
   EXPECT_THAT(started_renditions, testing::Each("720p"));
 }
 
+TEST_F(LinkPolicyTest, ProbesBetweenStrayRequestsInSourceStartNoEncoder) {
+  for (int index = 0; index < 1000; ++index) {
+    saved.emplace(source_rendition, SegmentIndex(index));
+  }
+  play_segments("source", 20);
+  for (int round = 0; round < 40; ++round) {
+    begin_request("source", 500 + round);
+    if (round % 6 == 1) {
+      begin_request("1080p", next_index - 14);
+    }
+    play_segment("source");
+  }
+  EXPECT_THAT(started_renditions, testing::Each("source"));
+}
+
+TEST_F(LinkPolicyTest, SwitchIsServedWhileAnIntervalOfSourceIsStillBeingSent) {
+  for (int index = 0; index < 1000; ++index) {
+    saved.emplace(source_rendition, SegmentIndex(index));
+  }
+  play_segments("source", 21);
+  const Request& request = begin_request("360p", 25);
+  fetch_segment("source", 21);
+  advance_time(2s);
+  EXPECT_EQ(request.action, serve);
+}
+
 TEST_F(LinkPolicyTest, SavedProbeAnywhereMovesNothing) {
   play_segments("720p", 40);
   for (const int index : {0, 35, 42, 900}) {
