@@ -23,8 +23,9 @@ Cues are drawn after scaling and tone mapping, so they are as sharp as the rung 
 scaled once per segment with premultiplied alpha, by the bit-exact scaler, and blended in integers. A segment therefore stays
 a pure function of its name and index.
 
-An encoder's job cannot wait for another file of the torrent without losing its slot, as a remux job does. So only tracks inside
-the film's file qualify.
+At first only tracks inside the film's file qualified, because a remux job gives up its slot while it waits for another file, and an encoder's job cannot.
+It now keeps its slot, as it does while it waits for the film's own bytes. It asks the film's owner for the file, because only that host may have a swarm session.
+The worker keeps the parsed track, so only a run's first segment pays for the transfer and for one interrupted attempt.
 
 ## When
 

@@ -57,7 +57,7 @@ Task<JobExecution::Outcome> JobExecution::execute() {
   Outcome outcome;
   try {
     co_await open_source();
-    const WorkerResult result = co_await (is_encoder_job_ ? run_worker() : run_until_finished());
+    const WorkerResult result = co_await (is_encoder_job_ ? run_in_own_slot() : run_until_finished());
     release_slot();
     source_->close();
     set_state(State::saving);
@@ -153,6 +153,20 @@ SourceRoute JobExecution::get_route() const {
   const Priority priority =
       state_ == State::running ? std::min(request_.priority, lowest_read_priority_) : request_.priority;
   return {request_.source_host, priority.urgency, priority.deadline, get_source_tag(request_.key.track.profile)};
+}
+
+/// Runs the job again after each missing file. The worker keeps what it has parsed for the next segments.
+Task<WorkerResult> JobExecution::run_in_own_slot() {
+  while (true) {
+    try {
+      co_return co_await run_worker();
+    } catch (const Error&) {
+      if (is_cancelled() || !missing_file_index_) {
+        throw;
+      }
+    }
+    co_await load_missing_file();
+  }
 }
 
 /// Runs the job again after each preemption, missing file and crash, until the crashes prove the source damaged.

@@ -60,7 +60,7 @@ class JobExecution {
   JobExecution(const JobDependencies& host, SegmentJob request, std::function<void(Change)> on_change);
 
   /// Runs the job and completes get_result(). A job that has a slot by then is an encoder's: it begins at once, may
-  /// read unverified bytes, and is neither preempted nor retried.
+  /// read unverified bytes, and is neither preempted nor retried after a failure.
   Task<Outcome> execute();
 
   /// `slot` must be free.
@@ -92,6 +92,7 @@ class JobExecution {
  private:
   Task<> open_source();
   SourceRoute get_route() const;
+  Task<WorkerResult> run_in_own_slot();
   Task<WorkerResult> run_until_finished();
   Task<> wait_for_slot();
   Task<WorkerResult> run_worker();

@@ -9,6 +9,8 @@
 namespace playhead {
 namespace {
 
+/// Returns the file with an index beside a film. Only the film's owner may have a swarm session for it.
+constexpr RpcMethod<std::pair<FilmId, int>, Bytes> read_file_method{"jobs.read_file"};
 constexpr Duration extraction_timeout = 90s;
 constexpr Duration omission_check_interval = 2s;
 /// How long the swarm is asked for a file that the film was kept without, unless its download has timed out.
@@ -37,6 +39,15 @@ JobService::JobService(Rpc& rpc, Catalogue& catalogue, SegmentService& segments,
   rpc.register_method(extract_segment_method, std::bind_front(&JobService::handle_extract, this));
   rpc.register_method(backfill_segments_method, std::bind_front(&JobService::handle_backfill, this));
   rpc.register_method(remux_segment_method, std::bind_front(&JobService::handle_remux, this));
+  rpc.register_method(read_file_method, [this](const std::pair<FilmId, int>& file, const RpcContext& context) {
+    return read_file(file.first, file.second, {Urgency::playback, loop_.now()}, context.stop);
+  });
+  queue.set_file_loader_factory([this](const SegmentJob& job) {
+    return [this, host = job.source_host, film = job.key.track.film](int file_index, Priority, std::stop_token stop) {
+      return rpc_.call(host, read_file_method, {film, file_index},
+                       {extraction_timeout, std::move(stop), TrafficClass::bulk});
+    };
+  });
 }
 
 Task<OmittedTracks> JobService::remux_segment(HostId host, SegmentJob job, std::stop_token stop) {

@@ -42,6 +42,9 @@ StartedJob SegmentJobQueue::start_job(std::size_t slot, SegmentJob job) {
     job.companions.clear();
     job.has_crashed = true;
   }
+  if (make_file_loader_ && !SubtitledVideo::parse_id(job.key.track.rendition).subtitles.value.empty()) {
+    job.load_file = make_file_loader_(job);
+  }
   update_job(job);
   const auto execution = encoder_jobs_.emplace(encoder_jobs_.end(), host_, std::move(job),
                                                [this](JobExecution::Change) { handle_encoder_change(); });

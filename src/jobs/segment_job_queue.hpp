@@ -30,6 +30,11 @@ class SegmentJobQueue {
   /// Returns the expected core-seconds per film second of the video `rendition` of `film` on this host.
   double estimate_cost(const FilmRecord& film, const RenditionId& rendition) const;
 
+  /// Sets how an encoder's job for a SubtitledVideo gets its SegmentJob::load_file.
+  void set_file_loader_factory(std::function<SegmentJob::FileLoader(const SegmentJob&)> factory) {
+    make_file_loader_ = std::move(factory);
+  }
+
   /// `slot` of the encoder pool must be free. A job for the successor of its previous segment costs no reposition.
   StartedJob start_job(std::size_t slot, SegmentJob job);
   /// Applies a new `priority` to the encoder's job for `job.key`, also while it awaits verification. This function and
@@ -82,6 +87,7 @@ class SegmentJobQueue {
   JobDependencies host_;
   double core_count_;
   CostModel cost_model_;
+  std::function<SegmentJob::FileLoader(const SegmentJob&)> make_file_loader_;
   CostEstimator costs_;
   std::vector<WorkerSlot> encoder_slots_;
   std::list<JobExecution> encoder_jobs_;

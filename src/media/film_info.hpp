@@ -67,7 +67,7 @@ struct Rendition {
   RenditionId stereo_rendition;
   /// The samples of this audio are the film's own. Use is_copy(), which also covers `source_rendition`.
   bool is_copied_audio = false;
-  /// These bitmap subtitles are in the film's own file, so an encoder can draw them; see SubtitledVideo.
+  /// The encoders of the film's profile can draw these bitmap subtitles; see SubtitledVideo.
   bool can_be_burnt_in = false;
 
   /// Whether making a segment needs neither a decoder nor an encoder.

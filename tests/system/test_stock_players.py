@@ -13,6 +13,7 @@ from harness import Film, run_command, send_request, wait_until
 from harness.browser import X264_CONFIG, make_numbered_film
 from harness.commands import get_output, run_on_host
 from harness.films import make_pgs_subtitles
+from harness.releases import seed_release
 from harness.viewer_proxy import ViewerProxy
 from stock_players import Vlc
 
@@ -126,6 +127,17 @@ def test_default_bitmap_subtitles_of_a_foreign_film_are_burnt_in(environment, tm
     segment = send_request("GET", urljoin(url, f"{rendition}/1.m4s")).content
     assert segment == Film(path, "x264").compute_reference(rendition, 1)
     assert send_request("GET", urljoin(url, "source-with-subtitles-0/1.m4s")).status_code == 404
+
+
+def test_bitmap_subtitles_beside_the_film_are_burnt_in(environment, tmp_path):
+    make_film_with_bitmaps(tmp_path, "640x360", "eng")
+    files = {"film.mkv": (tmp_path / "plain.mkv").read_bytes(), "film.en.sup": (tmp_path / "cues.sup").read_bytes()}
+    host = environment.start_host(X264_CONFIG)
+    with seed_release(environment, "release", files | {"film.fr.sup": b"PG" + bytes(100)}) as release:
+        body = {"film_id": host.add_film(release.torrent_path), "plain": True}
+        url = host.call_api("POST", "/v1/viewings", json=body)["playlist_url"] + "?default_subtitles=subtitles-"
+        assert list_white_boxes(url + "0", 640, 360) == [None] * 24 + [(160, 280, 480, 320)] * 96 + [None] * 72
+        assert list_white_boxes(url + "1", 640, 360) == [None] * 192
 
 
 def test_bitmap_subtitles_in_the_spoken_language_are_burnt_in_on_request(environment, tmp_path):

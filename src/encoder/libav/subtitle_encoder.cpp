@@ -344,12 +344,21 @@ Bytes SubtitleEncoder::encode_segment(SegmentIndex index, const RenditionId& ren
 SubtitleOverlay SubtitleEncoder::make_overlay(SegmentIndex index, const RenditionId& subtitles,
                                               const Rendition& video) {
   SubtitleOverlay overlay(video.width, video.height);
-  const CuePackets input =
-      embedded_cues_.read_packets(layout_.tracks.at(subtitles).stream_index, index, maximum_cue_count);
-  if (!input.packets.empty()) {
-    const Interval visible_ms{to_milliseconds(info_.timeline.get_segment_start_s(index)),
-                              to_milliseconds(info_.timeline.get_segment_start_s(index + 1))};
-    decode_bitmap_cues(*open_decoder(input), input, visible_ms, info_,
+  const SourceTrack& track = layout_.tracks.at(subtitles);
+  const TimeWindow window{info_.timeline.get_segment_start_s(index), info_.timeline.get_segment_start_s(index + 1)};
+  std::optional<CuePackets> input;
+  try {
+    input = track.file_index ? sidecar_cues_.read_packets(track, "", window)
+                             : embedded_cues_.read_packets(track.stream_index, index, maximum_cue_count);
+  } catch (const Error& error) {
+    // A damaged subtitle file must not cost the picture.
+    if (!track.file_index || error.get_origin() != FailureOrigin::source) {
+      throw;
+    }
+  }
+  if (input && !input->packets.empty() && is_bitmap_stream(*input->stream)) {
+    const Interval visible_ms{to_milliseconds(window.begin_s), to_milliseconds(window.end_s)};
+    decode_bitmap_cues(*open_decoder(*input), *input, visible_ms, info_,
                        std::bind_front(&SubtitleOverlay::add_cue, &overlay));
   }
   return overlay;

@@ -28,7 +28,7 @@ Tracks list_embedded_tracks(const Demuxer& demuxer) {
         (properties & (AV_CODEC_PROP_TEXT_SUB | AV_CODEC_PROP_BITMAP_SUB)) != 0) {
       Rendition track = describe_stream(demuxer.get_source(), demuxer.get_format(), *stream);
       track.is_default = (stream->disposition & AV_DISPOSITION_DEFAULT) != 0;
-      track.can_be_burnt_in = track.is_bitmap = (properties & AV_CODEC_PROP_BITMAP_SUB) != 0;
+      track.is_bitmap = (properties & AV_CODEC_PROP_BITMAP_SUB) != 0;
       track.is_styled = codec == AV_CODEC_ID_ASS;
       tracks.emplace_back(track, SourceTrack{stream->index});
     }
@@ -118,6 +118,7 @@ Tracks list_subtitle_tracks(Demuxer& demuxer, const SourceLayout& layout, Source
   bool has_default = false;
   for (auto& [track, location] : tracks) {
     track.kind = RenditionKind::subtitles;
+    track.can_be_burnt_in = track.is_bitmap;
     track.is_default = track.is_default && !std::exchange(has_default, true);
     infer_flags_from_name(track);
   }
