@@ -204,6 +204,17 @@ TEST(JoinedRecordingsTest, ALongSilentStillPictureBeforeAJoinKeepsItsDuration) {
   EXPECT_NEAR(duration_s, 36, 0.5);
 }
 
+TEST(JoinedRecordingsTest, ASilentStillPictureBeforeAJoinPlaysBetweenPartsWithSound) {
+  const FilmWorkspace workspace;
+  workspace.run_command(
+      R"(ffmpeg -v error -f lavfi -i 'testsrc2=r=25:d=2,setpts=PTS+eq(N\,49)*16/TB' -f lavfi -i sine=d=1.9 )"
+      "-vsync passthrough -c:v libx264 -c:a mp2 part.ts && cat part.ts part.ts > film");
+  IndexedFilm film(workspace.get_path("film"));
+  const SegmentIndex index = film.media.info.timeline.find_segment(10);
+  EXPECT_NO_THROW(film.encode_segment(*film.open_encoder(), index.value));
+  EXPECT_NEAR(film.media.info.timeline.get_duration_s(), 36, 0.5);
+}
+
 TEST(JoinedRecordingsTest, ManyPartsWithAnIdleTrackFitIntoTheIndex) {
   const FilmWorkspace workspace;
   workspace.generate_film({.audio_options = "-c:a ac3", .duration_s = 3});

@@ -432,7 +432,10 @@ void require_no_missed_jump(Demuxer& demuxer, const SourceLayout& layout, double
   }
   const PacketRecord& previous = video.end()[-late_count - 1];
   const PacketRecord& next = video.end()[-late_count];
-  const double step_s = next.decoding_time_s - previous.decoding_time_s;
+  // The frame that ends a still picture can be decoded at that picture's start.
+  const double shown_until_s =
+      std::ranges::max(std::span(video).first(video.size() - late_count), {}, &PacketRecord::time_s).time_s;
+  const double step_s = next.decoding_time_s - std::max(previous.decoding_time_s, shown_until_s);
   const bool is_hole = is_file_hole(layout, demuxer.get_source().get_size(), previous, next);
   if (step_s > maximum_gap_s && !is_hole && !has_audio_between(sample, previous, next) &&
       std::abs(video.back().decoding_time_s - next.decoding_time_s) < maximum_confirming_duration_s) {
