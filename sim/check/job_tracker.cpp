@@ -62,6 +62,9 @@ Job& JobTracker::begin_job(const Event& event) {
 
 void JobTracker::record_change(const Event& change, const FaultTracker& faults) {
   const std::string run_id = change.get("run_id");
+  if (change.fields.contains("late_index")) {
+    hedged_segments_.insert({change.get_track(), change.get<SegmentIndex>("late_index")});
+  }
   auto& ranges = run_ranges_[change.get_track()];
   ranges[run_id] = {change.get<SegmentIndex>("first_index"), change.get<SegmentIndex>("end_index")};
   if (const std::optional<SegmentSet> stripes = find_stripes(change)) {

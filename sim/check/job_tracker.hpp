@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "sim/check/observer.hpp"
 
@@ -30,6 +31,7 @@ class JobTracker {
   /// These return the jobs that overlap `period`, in the order of their beginning.
   std::vector<Job> list_host_jobs(int host_index, Interval<double> period) const;
   std::vector<Job> list_track_jobs(const TrackKey& track, SegmentRange segments, Interval<double> period) const;
+  bool is_hedged(const SegmentKey& key) const { return hedged_segments_.contains(key); }
   /// Returns the host that has the run which contains `key` at present.
   std::optional<int> find_run_host(const SegmentKey& key) const;
 
@@ -47,6 +49,7 @@ class JobTracker {
   std::map<std::string, std::optional<int>> run_hosts_;
   /// The segments of the parts of split runs.
   std::map<std::string, SegmentSet> stripes_;
+  std::set<SegmentKey> hedged_segments_;
 };
 
 }  // namespace playhead::sim

@@ -51,7 +51,12 @@ class CauseAnalysis {
     const bool is_made = std::ranges::any_of(own_jobs_, [&](const Job& job) { return job.key == key && job.is_made; });
     ready_time_ = interruption.was_saved || is_made ? period_.begin : infinite_time;
     for (const Job& job : own_jobs_) {
-      if (needed.contains(job.key.index)) {
+      // The first copy of a hedged segment answers the wait.
+      const auto is_earlier_copy = [&](const Job& other) {
+        return other.key == job.key && other.is_made && other.end_time < job.end_time;
+      };
+      if (needed.contains(job.key.index) &&
+          !(jobs.is_hedged(job.key) && std::ranges::any_of(own_jobs_, is_earlier_copy))) {
         host_ = job.host_index;
         ready_time_ = std::max(ready_time_, job.is_made ? job.end_time : period_.begin);
       }

@@ -25,10 +25,9 @@ void RunTracker::record_change(const Event& change) {
   }
   run.was_moved = run.was_moved || action == "moved";
   if (change.fields.contains("late_index")) {
-    run.hedged_index = change.get<SegmentIndex>("late_index");
-    run.hedging_hosts.clear();
-    if (run.host && run.last_index >= *run.hedged_index) {
-      run.hedging_hosts.insert(*run.host);
+    run.hedge = {change.get<SegmentIndex>("late_index"), change.time};
+    if (run.host && run.last_index >= run.hedge->index) {
+      run.hedge->last_indexes[*run.host] = run.last_index;
     }
   }
   if (!run.ranges.empty()) {
@@ -41,8 +40,10 @@ void RunTracker::record_change(const Event& change) {
 void RunTracker::record_begin(const Event& begin) {
   const SegmentKey key = begin.get_segment();
   Run& run = runs_[begin.get("run_id")];
-  if (is_hedged_copy(run, begin)) {
-    run.hedging_hosts.insert(begin.get_host());
+  if (run.hedge && key.index > run.hedge->index && begin.time > run.hedge->time + assignment_delay_s) {
+    run.hedge.reset();
+  } else if (run.hedge && key.index >= run.hedge->index) {
+    run.hedge->last_indexes[begin.get_host()] = key.index;
   }
   run.was_moved = run.was_moved && run.host == begin.get_host();
   run.was_resized = run.was_resized && key.index > run.last_index;
@@ -92,18 +93,14 @@ std::string_view RunTracker::judge_begin(const Event& begin) const {
   if (run.track != key.track || !latest_begin || !is_assigned(run, key.index, begin.time, true)) {
     return "an encoder began a segment outside every logged run";
   }
-  if (is_hedged_copy(run, begin)) {
-    return "";
-  }
+  const bool is_hedged = run.hedge && run.hedge->permits(begin);
   const bool was_dispatched =
       run.idle_dispatch_time && run.last_begin_time < *run.idle_dispatch_time + assignment_delay_s;
-  // The host of the later copy need not be the one that keeps the run.
-  const bool follows_copy = run.hedged_index == run.last_index && run.hedging_hosts.contains(begin.get_host());
-  if (run.host && run.host != begin.get_host() && !run.was_moved && !was_dispatched && !follows_copy) {
+  if (run.host && run.host != begin.get_host() && !run.was_moved && !was_dispatched && !is_hedged) {
     return "a run moved to another host without a cause";
   }
   if (run.host && key.index <= run.last_index && !run.was_resized && !repeatable_segments_.contains(key) &&
-      !was_returned(run, key.index)) {
+      !was_returned(run, key.index) && !is_hedged) {
     return "a run went back without a cause";
   }
   static const SegmentSet no_segments;
@@ -132,9 +129,10 @@ bool RunTracker::is_assigned(const Run& run, SegmentIndex index, double time, bo
   });
 }
 
-bool RunTracker::is_hedged_copy(const Run& run, const Event& begin) {
-  return run.hedged_index == begin.get_segment().index && run.hedging_hosts.size() < 2 &&
-         !run.hedging_hosts.contains(begin.get_host());
+bool RunTracker::Hedge::permits(const Event& begin) const {
+  const auto last_index = last_indexes.find(begin.get_host());
+  return last_index == last_indexes.end() ? last_indexes.size() < 2 && begin.get_segment().index >= index
+                                          : begin.get_segment().index > last_index->second;
 }
 
 bool RunTracker::was_returned(const Run& run, SegmentIndex index) const {

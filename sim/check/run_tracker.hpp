@@ -45,6 +45,16 @@ class RunTracker {
   bool is_started(const TrackKey& track, SegmentRange range) const;
 
  private:
+  /// Two hosts go forward from `index`, each on its own, until the former one must know that the run has left it.
+  struct Hedge {
+    /// Returns whether `begin` carries this out.
+    bool permits(const Event& begin) const;
+
+    SegmentIndex index;
+    double time = 0;
+    /// The latest segment that each of them has begun.
+    std::map<int, SegmentIndex> last_indexes;
+  };
   struct Run {
     TrackKey track;
     /// Each range that the run has had, with the time at which it was replaced. A cancelled run's is empty.
@@ -59,9 +69,7 @@ class RunTracker {
     /// Until when the run may be dispatched as an idle one, and when it was, unless it has changed its host since.
     double dispatch_deadline = -infinite_time;
     std::optional<double> idle_dispatch_time;
-    /// The segment of the latest hedge, and the hosts that have begun it. Two may, in either order.
-    std::optional<SegmentIndex> hedged_index;
-    std::set<int> hedging_hosts;
+    std::optional<Hedge> hedge;
     /// For a part of a split run, its segments and the time of its creation.
     std::optional<SegmentSet> stripes;
     double creation_time = 0;
@@ -71,8 +79,6 @@ class RunTracker {
   /// Returns whether `run` must make segment `index` of its range, or with `is_optional`, whether it may. Both differ
   /// while its host may not know of a change of its parts.
   bool is_assigned(const Run& run, SegmentIndex index, double time, bool is_optional) const;
-  /// Returns whether `begin` is one of the two copies of a hedged segment.
-  static bool is_hedged_copy(const Run& run, const Event& begin);
   /// Returns whether a cancelled part of `run` had segment `index`.
   bool was_returned(const Run& run, SegmentIndex index) const;
 

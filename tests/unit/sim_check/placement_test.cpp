@@ -660,6 +660,19 @@ TEST_F(HedgeTest, PermitsOneFurtherCopyOfTheSegment) {
   expect_violation("moved to another host");
 }
 
+TEST_F(HedgeTest, BothHostsGoForwardOnlyUntilTheFormerMustKnow) {
+  add_statement(15, {{"state", "waiting"}});
+  encode_segment(19, 1);
+  encode_segment(19.9, 2);
+  encode_segment(20.1, 2, {{"host_index", 1}});
+  encode_segment(20.5, 3);
+  encode_segment(20.7, 3, {{"host_index", 1}});
+  encode_segment(23.5, 4, {{"host_index", 1}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+  encode_segment(24.5, 5);
+  expect_violation("moved to another host");
+}
+
 TEST_F(HedgeTest, FormerHostMayBeginItsCopyLast) {
   add_statement(15, {{"state", "waiting"}});
   encode_segment(20.1, 1, {{"host_index", 1}});

@@ -42,6 +42,15 @@ class ProgressTest : public HistoryFixture {
   Json get_slow_wait_counts() { return compute_summary().at("slow_wait_counts"); }
 };
 
+TEST_F(ProgressTest, AHedgedSegmentIsReadyWithItsFirstCopy) {
+  add_job({10, 11.5}, 50, 0.4);
+  add_job({14.9, 15.1}, 50, 0.01, {{"host_index", 2}});
+  add_long_wait();
+  EXPECT_EQ(count_starved(), 1);
+  add_placement(11.2, {{"action", "moved"}, {"late_index", 50}});
+  EXPECT_EQ(count_starved(), 0);
+}
+
 TEST_F(ProgressTest, ReportsAWaitWhileTheSlotsAreIdle) {
   add_long_wait({{"is_served", false}});
   EXPECT_EQ(count_starved(), 1);
