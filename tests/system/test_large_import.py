@@ -1,72 +1,88 @@
 """What a large import costs a fleet."""
 
+import ctypes
 import os
-import subprocess
-import sys
+import platform
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
-import psutil
 import pytest
 
 from harness import wait_until
 
-IMPORT_DURATION_S = 30
-MALLOC_TRIM_INTERVAL_S = 60
+LEASE_S = 5
+# Parsed entries expire after 10 s, and the gauge is updated every 5 s.
+SETTLING_TIME_S = 30
+PTRACE_DETACH, PTRACE_SEIZE, PTRACE_INTERRUPT = 17, 0x4206, 0x4207
+EPOLL_WAIT_NUMBERS = {"x86_64": {"232", "281"}, "aarch64": {"22"}}
+
+
+def call_ptrace(request, thread_id):
+    if ctypes.CDLL(None, use_errno=True).ptrace(request, thread_id, None, None) != 0:
+        raise OSError(ctypes.get_errno(), f"ptrace request {request} for thread {thread_id} failed")
 
 
 @contextmanager
-def limit_cpu(hosts):
-    """Leave each host about a 150th of one core, as in a fleet of that size."""
-    cores = {max(os.sched_getaffinity(0))}
-    competitors = [subprocess.Popen([sys.executable, "-c", "while True: pass"]) for _ in range(2)]
+def suspend_event_loop(host):
+    """Stop only the main thread, as a backlog of work does. It waits for events then, so it holds no lock."""
+
+    def try_to_suspend():
+        call_ptrace(PTRACE_SEIZE, host.pid)
+        call_ptrace(PTRACE_INTERRUPT, host.pid)
+        os.waitpid(host.pid, 0)
+        if Path(f"/proc/{host.pid}/syscall").read_text().split()[0] in EPOLL_WAIT_NUMBERS[platform.machine()]:
+            return True
+        call_ptrace(PTRACE_DETACH, host.pid)
+        return False
+
+    wait_until(try_to_suspend, "the event loop to be suspended")
     try:
-        for competitor in competitors:
-            os.sched_setaffinity(competitor.pid, cores)
-        for thread_id in (int(name) for host in hosts for name in os.listdir(f"/proc/{host.pid}/task")):
-            os.sched_setaffinity(thread_id, cores)
-            os.setpriority(os.PRIO_PROCESS, thread_id, 19)
         yield
     finally:
-        for competitor in competitors:
-            competitor.kill()
-            competitor.wait()
+        call_ptrace(PTRACE_DETACH, host.pid)
+
+
+def add_magnet(host, number):
+    return host.call_api("POST", "/v1/films", json={"magnet": f"magnet:?xt=urn:btih:{number:040x}"})
 
 
 def test_import_costs_no_host_its_lease(environment):
-    cluster = environment.start_cluster(12, {"encoder.prestart_workers": False, "cluster.lease_s": 3})
+    cluster = environment.start_cluster(4, {"encoder.prestart_workers": False, "cluster.lease_s": LEASE_S})
+    observer, *late_hosts = cluster.hosts
+    film_count = 200
+
+    with ThreadPoolExecutor(16) as clients:
+        additions = clients.map(lambda number: add_magnet(observer, number), range(1, film_count + 1))
+        with ExitStack() as suspensions:
+            for host in late_hosts:
+                suspensions.enter_context(suspend_event_loop(host))
+            time.sleep(2.5 * LEASE_S)
+        list(additions)
+
     for host in cluster.hosts:
-        host.call_api("GET", "/v1/films")
-
-    def add_film(number):
-        if time.monotonic() < deadline:
-            magnet = f"magnet:?xt=urn:btih:{number:040x}"
-            cluster.hosts[number % len(cluster.hosts)].send_request("POST", "/v1/films", json={"magnet": magnet})
-
-    with ThreadPoolExecutor(16) as clients, limit_cpu(cluster.hosts):
-        deadline = time.monotonic() + IMPORT_DURATION_S
-        clients.map(add_film, range(1, 1001))
-        with suppress(TimeoutError):
-            wait_until(lambda: cluster.list_events("host_lost"), "the loss of a host", IMPORT_DURATION_S)
-        deadline = 0
-
+        wait_until(lambda: host.call_api("GET", "/v1/films")["total_count"] == film_count, "every film to be listed")
     assert not cluster.list_events("host_lost")
+    assert all(event["removed_count"] == 0 for event in cluster.list_events("hosts_changed"))
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the heap does not shrink to its size after a restart")
 def test_import_leaves_no_more_memory_in_use_than_a_restart(environment):
     film_count = 1000
     (host,) = environment.start_cluster(1, {"encoder.prestart_workers": False}).hosts
 
-    def measure_private_bytes():
-        time.sleep(MALLOC_TRIM_INTERVAL_S + 1)
-        memory = psutil.Process(host.pid).memory_info()
-        return memory.rss - memory.shared
+    def measure_allocated_bytes():
+        """The resident size also has about 5 MB of the allocator's caches, which depend on the latest requests."""
+        time.sleep(SETTLING_TIME_S)
+        gauge = re.search(r"^playhead_heap_allocated_bytes (\S+)", host.send_request("GET", "/metrics").text, re.M)
+        return float(gauge[1]) if gauge else pytest.skip("a build with a sanitizer has another allocator")
 
     for number in range(1, film_count + 1):
-        host.call_api("POST", "/v1/films", json={"magnet": f"magnet:?xt=urn:btih:{number:040x}"})
-    bytes_after_import = measure_private_bytes()
+        add_magnet(host, number)
+    bytes_after_import = measure_allocated_bytes()
     host.restart()
+    bytes_after_restart = measure_allocated_bytes()
 
-    assert bytes_after_import - measure_private_bytes() < 1000 * film_count
+    assert bytes_after_restart > 1000 * film_count
+    assert bytes_after_import - bytes_after_restart < 1000 * film_count
