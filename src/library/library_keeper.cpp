@@ -311,7 +311,7 @@ Task<> LibraryKeeper::sweep_catalogue() {
     if (!is_sweep_due_) {
       co_await sweep_requested_.wait(loop_.now() + context_.options.check_interval);
     }
-    co_await loop_.sleep_for(1s + context_.get_batch_delay());
+    co_await loop_.sleep_for(1s + (is_sweep_due_ ? context_.get_batch_delay() : 200ms));
   }
 }
 

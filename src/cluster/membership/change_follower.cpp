@@ -49,7 +49,7 @@ Task<> ChangeFollower::poll_relays() {
       backoff.reset();
       if (!batch.has_more) {
         started_.set_value();
-        delay = get_batch_interval(hosts_);
+        delay = batch.entries.empty() ? Duration() : get_batch_interval(hosts_);
       }
     } catch (const Error&) {
       delay = backoff.take_delay(loop_);

@@ -10,9 +10,11 @@
 namespace playhead {
 namespace {
 
-/// A call that takes longer than this has its host monitored. With less, the hosts that wait for a hot segment
+/// A call that takes longer than this has its host pinged once, which detects a dead host as soon in any fleet.
+constexpr Duration slow_call_threshold = 1s;
+/// After this much more, the host is pinged until the call ends. With less, the hosts that wait for a hot segment
 /// overload its replicas with pings (journal/segment-homes.md).
-Duration get_slow_call_threshold(std::int64_t host_count) { return 1s + host_count * 1ms; }
+constexpr Duration monitoring_delay_per_host = 1ms;
 
 std::uint64_t compute_id_checksum(const HostInfo* host) { return compute_checksum(host->id.value); }
 
@@ -343,11 +345,19 @@ bool HostDirectory::is_in_other_site(const HostId& host) const {
 }
 
 Subscription HostDirectory::monitor_slow_call(const HostId& host, const std::stop_source& stop) {
-  const auto monitoring = std::make_shared<std::pair<Subscription, Subscription>>();
-  const auto timer = std::make_shared<Subscription>(loop_.schedule(
-      loop_.now() + get_slow_call_threshold(std::ssize(hosts_)),
-      [this, host, stop, monitoring] { *monitoring = {monitor_host(host), stop_when_unreachable(host, stop)}; }));
-  return Subscription([monitoring, timer] {});
+  struct Monitoring {
+    Subscription timer;
+    Subscription on_suspicion;
+    Subscription pings;
+  };
+  const auto monitoring = std::make_shared<Monitoring>();
+  monitoring->timer = loop_.schedule(loop_.now() + slow_call_threshold, [this, host, stop, state = monitoring.get()] {
+    report_failure(host);
+    state->on_suspicion = stop_when_unreachable(host, stop);
+    state->timer = loop_.schedule(loop_.now() + monitoring_delay_per_host * std::ssize(hosts_),
+                                  [this, host, state] { state->pings = monitor_host(host); });
+  });
+  return Subscription([monitoring] {});
 }
 
 void HostDirectory::update_placements(const std::set<HostId>& changed_hosts) {
