@@ -120,14 +120,14 @@ void CatalogueReplica::trim_caches() const {
 }
 
 std::shared_ptr<const FilmEntry> CatalogueReplica::read_entry(const FilmId& film) const {
-  const std::string* value = map_.find_value(film.value);
-  if (value == nullptr) {
+  if (!map_.contains(film.value)) {
     return std::make_shared<FilmEntry>(fleet_id_);
   }
   if (const auto parsed = parsed_entries_.find(film); parsed && (*parsed)->fleet_id == fleet_id_) {
     return *parsed;
   }
-  const auto entry = std::make_shared<const FilmEntry>(import_entry(parse_entry(*value), fleet_id_));
+  const auto entry =
+      std::make_shared<const FilmEntry>(import_entry(parse_entry(*map_.find_value(film.value)), fleet_id_));
   parsed_entries_.insert(film, entry, 1);
   trim_caches();
   return entry;
@@ -202,7 +202,8 @@ Task<> CatalogueReplica::exchange_former_entries(std::string fleet_id, ShardedMa
   }
 }
 
-std::optional<std::string> CatalogueReplica::join_values(const std::string& key, const std::string* current,
+std::optional<std::string> CatalogueReplica::join_values(const std::string& key,
+                                                         const std::optional<std::string>& current,
                                                          std::string_view received) {
   if (key == fleet_id_name) {
     return std::nullopt;
@@ -216,7 +217,7 @@ std::optional<std::string> CatalogueReplica::join_values(const std::string& key,
     request_fleet_id_check();
     return std::nullopt;
   }
-  if (current == nullptr) {
+  if (!current) {
     return facts.is_canonical ? std::string(received) : dump_json(parse_entry(received));
   }
   return dump_json(join_entries(parse_entry(received), import_entry(parse_entry(*current), fleet_id_)));

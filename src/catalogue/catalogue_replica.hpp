@@ -58,7 +58,7 @@ class CatalogueReplica : private ReplicatedMap::Mediator {
   Task<std::int64_t> establish_fleet_id();
 
  private:
-  std::optional<std::string> join_values(const std::string& key, const std::string* current,
+  std::optional<std::string> join_values(const std::string& key, const std::optional<std::string>& current,
                                          std::string_view received) override;
   void handle_change(const std::string& key) override;
   void inspect_batch(const ChangeBatch& batch) override;

@@ -8,7 +8,8 @@ namespace playhead {
 
 EntryFacts::EntryFacts(const Key& key) {
   const FilmId film(key.first);
-  const FilmEntry entry = parse_entry(key.second.get());
+  const std::string text = key.second.get();
+  const FilmEntry entry = parse_entry(text);
   for (const Addition& addition : std::views::values(entry.additions)) {
     if (&addition != entry.find_current_addition()) {
       // It throws if a member has the wrong type.
@@ -20,7 +21,7 @@ EntryFacts::EntryFacts(const Key& key) {
   }
   fleet_id = entry.fleet_id;
   latest_timestamp = entry.get_latest_timestamp();
-  is_canonical = dump_json(entry) == key.second.get();
+  is_canonical = dump_json(entry) == text;
 }
 
 }  // namespace playhead

@@ -77,7 +77,7 @@ std::vector<FilmId> FilmCatalogue::list_removed_films() const {
 }
 
 std::shared_ptr<const FilmEntry> FilmCatalogue::find_entry(const FilmId& film) const {
-  return map_.find_value(film.value) == nullptr ? nullptr : replica_.read_entry(film);
+  return map_.contains(film.value) ? replica_.read_entry(film) : nullptr;
 }
 
 Task<> FilmCatalogue::refresh_entry(FilmId film) {
@@ -88,7 +88,7 @@ Task<> FilmCatalogue::refresh_entry(FilmId film) {
   }
   const bool is_in_etcd = co_await map_.refresh_value(film.value) != 0;
   // The entry has been ignored if it has another fleet id than this host.
-  if (is_in_etcd && map_.find_value(film.value) == nullptr) {
+  if (is_in_etcd && !map_.contains(film.value)) {
     co_await replica_.establish_fleet_id();
     co_await map_.refresh_value(film.value);
   }
@@ -106,7 +106,7 @@ Task<std::shared_ptr<const FilmRecord>> FilmCatalogue::fetch_film(FilmId film) {
     co_return find_film(film);
   } catch (const Error& error) {
     // The replica may come from an old or empty disk, so its lack of an entry proves nothing.
-    if (map_.find_value(film.value) == nullptr) {
+    if (!map_.contains(film.value)) {
       throw Error(ErrorCode::catalogue_unavailable, fmt::format("cannot look up film {:.100}: {}", film, error.what()));
     }
   }

@@ -228,11 +228,6 @@ FilmEntry import_entry(FilmEntry entry, const std::string& fleet_id) {
   return imported;
 }
 
-PinId import_pin_id(const PinId& pin, const std::string& previous_fleet_id, const std::string& fleet_id) {
-  const auto [addition_id, key] = split_pin_id(pin);
-  return PinId(fmt::format("{}/{}", import_addition_id(addition_id, previous_fleet_id, fleet_id), key));
-}
-
 std::set<PinId> list_live_pins(const FilmEntry& entry) {
   std::set<PinId> pins;
   const Addition* current = entry.find_current_addition();

@@ -104,8 +104,6 @@ FilmEntry join_entries(FilmEntry left, const FilmEntry& right);
 /// Returns `entry` with ids of `fleet_id`, which no addition of that fleet has. So its tombstones name none of those.
 /// An entry of that fleet is returned unchanged.
 FilmEntry import_entry(FilmEntry entry, const std::string& fleet_id);
-/// Returns the id that `pin` has after import_entry() from `previous_fleet_id` to `fleet_id`.
-PinId import_pin_id(const PinId& pin, const std::string& previous_fleet_id, const std::string& fleet_id);
 
 /// Returns the unreleased pins of the current addition. A holder syncs them before its copy counts as kept.
 std::set<PinId> list_live_pins(const FilmEntry& entry);

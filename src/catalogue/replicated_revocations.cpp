@@ -3,6 +3,7 @@
 #include <numeric>
 #include <ranges>
 
+#include "cluster/call_group.hpp"
 #include "cluster/membership/peer_selection.hpp"
 #include "core/metrics.hpp"
 
@@ -50,13 +51,12 @@ ReplicatedRevocations::ReplicatedRevocations(const ReplicationContext& context, 
 }
 
 const Revocation* ReplicatedRevocations::find_revocation(const std::string& key) const {
-  const std::string* value = map_.find_value(key);
-  if (value == nullptr) {
+  if (!map_.contains(key)) {
     return nullptr;
   }
   const auto [parsed, is_new] = parsed_revocations_.try_emplace(key);
   if (is_new) {
-    parsed->second = parse_revocation(*value);
+    parsed->second = parse_revocation(*map_.find_value(key));
   }
   return &parsed->second;
 }
@@ -72,11 +72,11 @@ std::vector<Revocation> ReplicatedRevocations::list_member_revocations() const {
 }
 
 std::vector<Revocation> ReplicatedRevocations::list_revocations(const std::string& after, std::size_t count) const {
-  std::map<std::string_view, std::string_view> values;
+  std::map<std::string_view, SharedText> values;
   for (const ShardedMap::Shard& shard : map_.get_copy().get_shards()) {
     for (auto item = shard.upper_bound(after);
          item != shard.end() && (values.size() < count || item->first < values.rbegin()->first); ++item) {
-      values.emplace(item->first, item->second.value.get());
+      values.emplace(item->first, item->second.value);
       if (values.size() > count) {
         values.erase(std::prev(values.end()));
       }
@@ -85,7 +85,7 @@ std::vector<Revocation> ReplicatedRevocations::list_revocations(const std::strin
   std::vector<Revocation> revocations;
   revocations.reserve(values.size());
   for (const auto& [key, value] : values) {
-    revocations.push_back(parse_revocation(value));
+    revocations.push_back(parse_revocation(value.get()));
   }
   return revocations;
 }
@@ -102,7 +102,8 @@ Task<> ReplicatedRevocations::wait_until_current() {
   }
 }
 
-std::optional<std::string> ReplicatedRevocations::join_values(const std::string& key, const std::string* current,
+std::optional<std::string> ReplicatedRevocations::join_values(const std::string& key,
+                                                              const std::optional<std::string>& current,
                                                               std::string_view received) {
   const Revocation revocation = parse_revocation(received);
   const std::size_t shard_index = ShardedMap::get_shard_index(key);
@@ -111,7 +112,7 @@ std::optional<std::string> ReplicatedRevocations::join_values(const std::string&
   if (revocation.key != key || is_trimmed) {
     return std::nullopt;
   }
-  const Revocation known = current != nullptr ? parse_revocation(*current) : revocation;
+  const Revocation known = current ? parse_revocation(*current) : revocation;
   return dump_json(std::ranges::max(
       revocation, known, {}, [](const Revocation& ranked) { return std::tie(ranked.revoked_at_s, ranked.member); }));
 }
@@ -186,31 +187,13 @@ Task<> ReplicatedRevocations::publish_revocation(std::string key) {
 }
 
 Task<bool> ReplicatedRevocations::deliver_to_peers(RevocationDelivery delivery) {
-  struct Progress {
-    Condition changed;
-    std::size_t pending_count = 0;
-    bool is_stored = false;
-  };
-  const std::set<HostId> peers = select_peers_and_substitutes(hosts_);
-  const auto progress = std::make_shared<Progress>(Condition(loop_), peers.size());
-  const auto record_result = [](Task<NoMessage> call, std::shared_ptr<Progress> state) -> Task<> {
-    try {
-      co_await std::move(call);
-      state->is_stored = true;
-    } catch (const Error& error) {
-      log_debug("revocation_not_delivered", {{"reason", error.what()}});
-    }
-    --state->pending_count;
-    state->changed.notify_all();
-  };
-  for (const HostId& peer : peers) {
-    loop_.spawn(record_result(rpc_.call(peer, store_revocations_method, delivery, {delivery_timeout}), progress));
+  const CallGroup<NoMessage> calls(loop_);
+  for (const HostId& peer : select_peers_and_substitutes(hosts_)) {
+    calls.add_call(peer, rpc_.call(peer, store_revocations_method, delivery, {delivery_timeout}));
   }
-  const TimePoint deadline = loop_.now() + (delivery.is_published ? published_delivery_timeout : delivery_timeout);
-  while (progress->pending_count > 0 && !(delivery.is_published && progress->is_stored) &&
-         co_await progress->changed.wait(deadline)) {
-  }
-  co_return progress->is_stored;
+  co_await calls.wait_until([&] { return delivery.is_published && !calls.get_replies().empty(); },
+                            loop_.now() + (delivery.is_published ? published_delivery_timeout : delivery_timeout));
+  co_return !calls.get_replies().empty();
 }
 
 Task<NoMessage> ReplicatedRevocations::store_delivery(RevocationDelivery delivery) {

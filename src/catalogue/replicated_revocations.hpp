@@ -36,7 +36,7 @@ class ReplicatedRevocations : public Revocations, private ReplicatedMap::Mediato
   Task<bool> add_revocation(Revocation revocation) override;
 
  private:
-  std::optional<std::string> join_values(const std::string& key, const std::string* current,
+  std::optional<std::string> join_values(const std::string& key, const std::optional<std::string>& current,
                                          std::string_view received) override;
   void handle_change(const std::string& key) override;
   bool should_publish(const std::string& key) const override;

@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "cluster/call_group.hpp"
 #include "cluster/hedged_search.hpp"
 #include "core/hash.hpp"
 #include "store/file_names.hpp"
@@ -125,42 +126,24 @@ Task<> TorrentStore::save_torrent(FilmId film, EncodedTorrent torrent, Timestamp
 
 Task<> TorrentStore::save_on_hosts(FilmId film, EncodedTorrent torrent, Timestamp entry_timestamp,
                                    std::size_t required_count) {
-  struct Progress {
-    Condition changed;
-    std::size_t pending_count = 0;
-    std::size_t copy_count = 0;
-    std::string failure = "too few hosts are reachable";
-  };
-  const auto save_copy = [](std::shared_ptr<Progress> progress, Task<NoMessage> call) -> Task<> {
-    try {
-      co_await std::move(call);
-      ++progress->copy_count;
-    } catch (const Error& error) {
-      progress->failure = error.what();
-    }
-    --progress->pending_count;
-    progress->changed.notify_all();
-  };
-
-  const auto progress = std::make_shared<Progress>(Condition(loop_));
-  if (hosts_.get_fleet_size() > hosts_.get_hosts().size()) {
-    progress->failure += "; a lost host counts until it is replaced, or forgotten by playhead status --forget";
-  }
+  const CallGroup<NoMessage> saves(loop_);
   for (const HostId& host : hosts_.rank_reachable_storage_hosts(film.value, HostDirectory::likely_owner_count)) {
-    ++progress->pending_count;
-    loop_.spawn(save_copy(progress, rpc_.call(host, save_method, {entry_timestamp, torrent.bytes},
-                                              {call_timeout, {}, TrafficClass::bulk})));
+    saves.add_call(
+        host, rpc_.call(host, save_method, {entry_timestamp, torrent.bytes}, {call_timeout, {}, TrafficClass::bulk}));
   }
-  while (progress->copy_count < required_count && progress->pending_count > 0) {
-    co_await progress->changed.wait();
+  co_await saves.wait_until([&] { return saves.get_replies().size() >= required_count; });
+  co_await saves.wait_until([] { return false; }, loop_.now() + further_copy_timeout);
+  if (saves.get_replies().size() >= required_count) {
+    co_return;
   }
-  for (const TimePoint deadline = loop_.now() + further_copy_timeout;
-       progress->pending_count > 0 && co_await progress->changed.wait(deadline);) {
+  std::string failure = "too few hosts are reachable";
+  if (!saves.get_failures().empty()) {
+    failure = saves.get_failures().begin()->second.what();
+  } else if (hosts_.get_fleet_size() > hosts_.get_hosts().size()) {
+    failure += "; a lost host counts until it is replaced, or forgotten by playhead status --forget";
   }
-  if (progress->copy_count < required_count) {
-    throw Error(ErrorCode::catalogue_unavailable,
-                fmt::format("cannot store the torrent on {} hosts: {}", required_count, progress->failure));
-  }
+  throw Error(ErrorCode::catalogue_unavailable,
+              fmt::format("cannot store the torrent on {} hosts: {}", required_count, failure));
 }
 
 Task<NoMessage> TorrentStore::accept_torrent(WithPayload<Timestamp> request) {

@@ -1,1 +1,1 @@
-playhead_add_library(cluster playhead_net playhead_store)
+playhead_add_library(cluster playhead_net playhead_store ZLIB::ZLIB)

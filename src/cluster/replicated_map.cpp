@@ -71,9 +71,9 @@ ReplicatedMap::ReplicatedMap(const ReplicationContext& context, const std::strin
   });
 }
 
-const std::string* ReplicatedMap::find_value(std::string_view key) const {
+std::optional<std::string> ReplicatedMap::find_value(std::string_view key) const {
   const ShardedMap::Item* item = copy_.find_item(key);
-  return item == nullptr ? nullptr : &item->value.get();
+  return item == nullptr ? std::nullopt : std::optional(item->value.get());
 }
 
 std::vector<std::string> ReplicatedMap::list_keys() const {
@@ -82,10 +82,10 @@ std::vector<std::string> ReplicatedMap::list_keys() const {
   return keys;
 }
 
-std::optional<std::string> ReplicatedMap::try_join(const std::string& key, const std::string* current,
+std::optional<std::string> ReplicatedMap::try_join(const std::string& key, const std::optional<std::string>& current,
                                                    std::string_view received) {
-  if (current != nullptr && *current == received) {
-    return *current;
+  if (current == received) {
+    return current;
   }
   try {
     // The shard files separate their fields by these characters.
@@ -97,10 +97,9 @@ std::optional<std::string> ReplicatedMap::try_join(const std::string& key, const
   }
 }
 
-void ReplicatedMap::store_value(const std::string& key, std::string value, bool is_published) {
-  const std::string* current = find_value(key);
-  const bool is_changed = current == nullptr || *current != value;
-  copy_.set_item(key, {SharedText(std::move(value)), is_published});
+void ReplicatedMap::store_value(const std::string& key, const SharedText& value, bool is_published) {
+  const bool is_changed = !contains(key) || copy_.find_item(key)->value != value;
+  copy_.set_item(key, {value, is_published});
   if (is_published || !mediator_.should_publish(key)) {
     unpublished_keys_.erase(key);
   } else if (etcd_ != nullptr && unpublished_keys_.insert(key).second) {
@@ -112,17 +111,17 @@ void ReplicatedMap::store_value(const std::string& key, std::string value, bool 
 }
 
 void ReplicatedMap::mark_unpublished(const std::string& key) {
-  if (const std::string* value = find_value(key)) {
-    store_value(key, *value, false);
+  if (const ShardedMap::Item* item = copy_.find_item(key)) {
+    store_value(key, item->value, false);
   }
 }
 
 bool ReplicatedMap::merge_value(const std::string& key, std::string_view value) {
-  const std::string* current = find_value(key);
-  std::optional<std::string> joined = try_join(key, current, value);
-  const bool is_changed = joined && (current == nullptr || *joined != *current);
+  const std::optional<std::string> current = find_value(key);
+  const std::optional<std::string> joined = try_join(key, current, value);
+  const bool is_changed = joined && joined != current;
   if (is_changed) {
-    store_value(key, *std::move(joined), false);
+    store_value(key, SharedText(*joined), false);
   }
   return is_changed;
 }
@@ -134,14 +133,15 @@ void ReplicatedMap::erase_key(const std::string& key) {
 
 void ReplicatedMap::apply_entry(const EtcdEntry& entry) {
   const std::string key = entry.get_name();
-  std::optional<std::string> joined = entry.value.empty() ? std::nullopt : try_join(key, find_value(key), entry.value);
+  const std::optional<std::string> joined =
+      entry.value.empty() ? std::nullopt : try_join(key, find_value(key), entry.value);
   if (!joined) {
     mark_unpublished(key);
     return;
   }
   // The value may have members of a later release, which a write-back would drop.
-  const bool is_published = *joined == entry.value || joined == try_join(key, nullptr, entry.value);
-  store_value(key, *std::move(joined), is_published);
+  const bool is_published = *joined == entry.value || joined == try_join(key, std::nullopt, entry.value);
+  store_value(key, SharedText(*joined), is_published);
 }
 
 void ReplicatedMap::apply_batch(const ChangeBatch& batch) {
@@ -174,7 +174,7 @@ Task<bool> ReplicatedMap::modify_value(std::string key, Planner plan) {
     if (!change) {
       co_return false;
     }
-    if (revision == 0 && find_value(key) != nullptr) {
+    if (revision == 0 && contains(key)) {
       co_await mediator_.prepare_write_back(key);
     }
     expected_revisions.merge(change->expected_revisions);

@@ -38,9 +38,9 @@ class ReplicatedMap {
    public:
     virtual ~Mediator() = default;
 
-    /// Returns the join of `current`, which may be null, and `received`, in a form that is equal for equal states.
+    /// Returns the join of `current`, if any, and `received`, in a form that is equal for equal states.
     /// Returns nullopt or throws Json::exception to ignore `received`.
-    virtual std::optional<std::string> join_values(const std::string& key, const std::string* current,
+    virtual std::optional<std::string> join_values(const std::string& key, const std::optional<std::string>& current,
                                                    std::string_view received) = 0;
     /// Called after the value of `key` has changed.
     virtual void handle_change(const std::string& key) = 0;
@@ -63,8 +63,8 @@ class ReplicatedMap {
 
   ShardedMap& get_copy() { return copy_; }
   const ShardedMap& get_copy() const { return copy_; }
-  /// Returns null if this host lacks `key`. The result is valid until the caller suspends or changes the map.
-  const std::string* find_value(std::string_view key) const;
+  bool contains(std::string_view key) const { return copy_.find_item(key) != nullptr; }
+  std::optional<std::string> find_value(std::string_view key) const;
   std::vector<std::string> list_keys() const;
   std::size_t count_unpublished_keys() const { return unpublished_keys_.size(); }
   /// The copy has every change that etcd had at this time.
@@ -107,8 +107,9 @@ class ReplicatedMap {
   void start_gossip(std::function<bool()> is_etcd_current);
 
  private:
-  std::optional<std::string> try_join(const std::string& key, const std::string* current, std::string_view received);
-  void store_value(const std::string& key, std::string value, bool is_published);
+  std::optional<std::string> try_join(const std::string& key, const std::optional<std::string>& current,
+                                      std::string_view received);
+  void store_value(const std::string& key, const SharedText& value, bool is_published);
   void mark_unpublished(const std::string& key);
   void apply_entry(const EtcdEntry& entry);
   void apply_batch(const ChangeBatch& batch);

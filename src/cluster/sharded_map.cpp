@@ -94,7 +94,10 @@ void ShardedMap::set_item(const std::string& key, Item item) {
   const std::size_t shard_index = get_shard_index(key);
   const auto [stored, is_new] = shards_[shard_index].try_emplace(key);
   if (is_new || stored->second != item) {
-    digests_[shard_index] ^= compute_digest(key, item.value) ^ (is_new ? 0 : compute_digest(key, stored->second.value));
+    if (is_new || stored->second.value != item.value) {
+      digests_[shard_index] ^=
+          compute_digest(key, item.value) ^ (is_new ? 0 : compute_digest(key, stored->second.value));
+    }
     stored->second = std::move(item);
     dirty_shards_.insert(shard_index);
     request_save();
@@ -201,7 +204,7 @@ Task<> ShardedMap::save_changes() {
         co_await save_shard(shard_index);
         next_save_time_ = std::max(next_save_time_, loop_.now() - save_burst_duration) + save_delay_per_shard;
         for (const Item& item : std::views::values(shards_[shard_index])) {
-          next_save_time_ += save_delay_per_byte * std::ssize(item.value.get());
+          next_save_time_ += save_delay_per_byte * std::ssize(item.value);
         }
         if (flush_count_ == 0) {
           co_await flush_requested_.wait(next_save_time_);

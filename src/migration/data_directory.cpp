@@ -49,7 +49,8 @@ void convert_film_shards(Disk& disk, const std::filesystem::path& data_directory
           identify_source_chunks(disk, data_directory, item.at(0), *source);
         }
         const bool is_local = epoch.empty() || item.at(1).at("is_local");
-        shard[item.at(0)].value = dump_json(convert_legacy_entry(item.at(1), is_local ? single_host_id : epoch));
+        shard[item.at(0)].value =
+            SharedText(dump_json(convert_legacy_entry(item.at(1), is_local ? single_host_id : epoch)));
       }
       files.write_file(name, ShardedMap::encode_shard(shard));
       entry_count += shard.size();
@@ -68,7 +69,7 @@ void convert_revocation_shards(const StateFiles& files) {
     if (const std::optional<Json> legacy_shard = read_legacy_shard(files, name)) {
       ShardedMap::Shard shard;
       for (const Json& revocation : *legacy_shard) {
-        shard[revocation.at("key")].value = dump_json(revocation.get<Revocation>());
+        shard[revocation.at("key")].value = SharedText(dump_json(revocation.get<Revocation>()));
       }
       files.write_file(name, ShardedMap::encode_shard(shard));
     }
@@ -82,7 +83,7 @@ void convert_roster(const StateFiles& files) {
     for (const Json& item : entries) {
       const std::string host = item.at(0);
       const Register<HostState> entry{std::lround(item.at(1).value("time_s", 0.0) * 1000), state};
-      shards[ShardedMap::get_shard_index(host)][host].value = dump_json(entry);
+      shards[ShardedMap::get_shard_index(host)][host].value = SharedText(dump_json(entry));
     }
   };
   if (snapshot.contains("members")) {

@@ -79,7 +79,7 @@ EncodedChangeBatch ChangeRelay::collect_changes(const ChangeCursor& cursor, bool
       batch.has_more = true;
       return {batch, Bytes(std::move(payload))};
     }
-    append_change(payload, entry.first, entry.second, revision);
+    append_change(payload, entry.first, entry.second.get(), revision);
     batch.cursor.revision = batch.cursor.last_key_revision = revision;
     batch.cursor.last_key = entry.first;
   }

@@ -281,7 +281,7 @@ void EtcdMembership::write_snapshot(const std::map<HostId, std::optional<HostInf
                                     const Json& other_members) {
   for (const auto& [id, host] : changes) {
     if (host) {
-      encoded_hosts_[id] = dump_json(*host);
+      encoded_hosts_[id] = SharedText(dump_json(*host));
     } else {
       encoded_hosts_.erase(id);
     }

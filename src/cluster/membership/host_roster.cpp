@@ -55,10 +55,11 @@ void HostRoster::start() {
   loop_.supervise("cluster.reconcile_lost_hosts", [this] { return reconcile_on_demand(); });
 }
 
-std::optional<std::string> HostRoster::join_values(const std::string& /*key*/, const std::string* current,
+std::optional<std::string> HostRoster::join_values(const std::string& /*key*/,
+                                                   const std::optional<std::string>& current,
                                                    std::string_view received) {
   Register<HostState> entry = parse_entry(received);
-  if (current != nullptr) {
+  if (current) {
     entry.join(parse_entry(*current));
   }
   return dump_json(entry);

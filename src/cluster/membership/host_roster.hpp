@@ -52,7 +52,7 @@ class HostRoster : private ReplicatedMap::Mediator {
   std::size_t get_known_fleet_size() const { return hosts_.is_fleet_size_known() ? hosts_.get_fleet_size() : 0; }
 
  private:
-  std::optional<std::string> join_values(const std::string& key, const std::string* current,
+  std::optional<std::string> join_values(const std::string& key, const std::optional<std::string>& current,
                                          std::string_view received) override;
   void handle_change(const std::string& key) override;
   void handle_loss(const HostId& host);

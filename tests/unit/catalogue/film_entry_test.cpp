@@ -163,7 +163,8 @@ TEST_F(FilmEntryTest, EarliestChoiceOfFilesWinsWithItsOwnIndex) {
 TEST_F(FilmEntryTest, RemovalInACopyOfTheFleetNamesNoPinOfTheOriginal) {
   const FilmEntry returned = import_entry(remove(import_entry(added, "trial"), PinStatus::purged), "fleet");
   EXPECT_EQ(get_pin_status(join_entries(added, returned), pins), PinStatus::live);
-  const PinId pin = import_pin_id(import_pin_id(*pins.begin(), "fleet", "trial"), "trial", "fleet");
+  const auto& [addition_id, addition] = *returned.additions.begin();
+  const PinId pin(fmt::format("{}/{}", addition_id, addition.pins.begin()->first));
   EXPECT_EQ(get_pin_status(returned, {pin}), PinStatus::withdrawn_elsewhere);
 }
 

@@ -102,9 +102,9 @@ void HistoryOracle::record_confirmed_removal(Host& host, const Withdrawal& withd
   // etcd may have stored the removal, and lost it while its reply was in transit.
   const std::string stored = host.fleet.etcd.get_value(catalogue_topic.get_key(withdrawal.film.value));
   const bool is_etcd_lost = withdrawal.is_etcd_lost && (stored.empty() || !has_removal(Json::parse(stored), previous));
-  const bool is_disk_failing = host.disk.remaining_operation_count < 0;
-  confirmed_removals_.push_back(
-      {machine->first, host.fleet_index, withdrawal.film, previous, is_disk_failing, is_etcd_lost});
+  ConfirmedRemoval removal{machine->first, host.fleet_index, withdrawal.film, previous, false, is_etcd_lost};
+  removal.is_disk_lost = host.disk.remaining_operation_count < 0 && !transfer_removal(removal);
+  confirmed_removals_.push_back(std::move(removal));
 }
 
 void HistoryOracle::record_transfer(int fleet_index) { transfer_times_.at(fleet_index) = fleets_.time.now(); }
@@ -120,8 +120,26 @@ void HistoryOracle::record_etcd_loss(int fleet_index) {
 
 void HistoryOracle::record_catalogue_loss(int machine) {
   for (ConfirmedRemoval& removal : confirmed_removals_) {
-    removal.is_disk_lost = removal.is_disk_lost || removal.machine == machine;
+    if (removal.machine == machine && !removal.is_disk_lost) {
+      removal.is_disk_lost = !transfer_removal(removal);
+    }
   }
+}
+
+bool HistoryOracle::transfer_removal(ConfirmedRemoval& removal) const {
+  const std::string name = ShardedMap::get_shard_name(film_map_name, ShardedMap::get_shard_index(removal.film.value));
+  for (int other = 0; other < std::ssize(fleets_.fleet_indexes); ++other) {
+    const std::optional<Bytes> content =
+        StateFiles(get_system_disk(), fleets_.get_data_directory(other)).read_file(name);
+    const ShardedMap::Shard shard = content ? ShardedMap::decode_shard(content->view()) : ShardedMap::Shard();
+    if (other != removal.machine && fleets_.fleet_indexes[other] == removal.fleet_index &&
+        shard.contains(removal.film.value) &&
+        has_removal(Json::parse(shard.at(removal.film.value).value.get()), removal.previous)) {
+      removal.machine = other;
+      return true;
+    }
+  }
+  return false;
 }
 
 void HistoryOracle::record_disk_replacement(int machine, bool is_backup) {

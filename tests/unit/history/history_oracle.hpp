@@ -72,11 +72,12 @@ class HistoryOracle {
   };
 
   struct ConfirmedRemoval {
+    /// Its disk has the removal.
     int machine = 0;
     int fleet_index = 0;
     FilmId film;
     FilmEntry previous;
-    /// The disk of the host that has confirmed it, and etcd, have lost the removal or may have.
+    /// That disk, while no other had the removal, and etcd have lost the removal or may have.
     bool is_disk_lost = false;
     bool is_etcd_lost = false;
   };
@@ -89,6 +90,8 @@ class HistoryOracle {
   /// Returns the reason for which the pin allows a deletion, or an empty string.
   std::string find_authority(int machine, const FilmId& film, const std::string& token, const Debt& debt) const;
   bool may_be_withdrawn(const FilmId& film, const std::string& token, const Debt& debt) const;
+  /// Returns whether another disk of its fleet has `removal`, which then names that machine.
+  bool transfer_removal(ConfirmedRemoval& removal) const;
   bool transfer_debts(int machine, const CopyKey& copy);
   std::string describe_film_divergence(int fleet_index, const FilmId& film);
   std::string describe_copy_divergence(int machine, const CopyKey& copy, const Debts& debts);

@@ -1,4 +1,5 @@
 #include "catalogue/catalogue_maintenance.hpp"
+#include "catalogue/catalogue_replica.hpp"
 #include "catalogue_fixture.hpp"
 #include "store/file_names.hpp"
 #include "support/error_matchers.hpp"
@@ -11,6 +12,23 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 struct CatalogueCommandTest : CatalogueFixture {};
+
+Task<FilmEntry> remove_and_read_disk(Catalogue& catalogue, FilmId film, StateFiles files) {
+  co_await catalogue.remove_film(film);
+  const std::string name = ShardedMap::get_shard_name(film_map_name, ShardedMap::get_shard_index(film.value));
+  co_return parse_entry(ShardedMap::decode_shard(files.read_file(name).value().view()).at(film.value).value.get());
+}
+
+TEST_F(CatalogueCommandTest, RemovalIsOnTheDiskWhenItIsConfirmed) {
+  start_with_film(1);
+  const StateFiles files(get_system_disk(), get_data_directory(0));
+  // The watch would deliver the removal before the reply to its write.
+  etcd.drop_watches(get_host(0).loop);
+
+  const FilmEntry stored = run_task(0, remove_and_read_disk(get_host(0).catalogue, film, files));
+
+  EXPECT_EQ(stored.find_current_addition(), nullptr);
+}
 
 TEST_F(CatalogueCommandTest, EpisodeOfAnEarlierRequestStaysRemoved) {
   start_with_film(1);
