@@ -65,6 +65,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [Audio in the scan, and damage that reaches `source`](scanned-audio.md)
 - [Cutting the timeline at keyframes, and choosing seek points](keyframe-timeline.md)
 - [The source rendition](source-rendition.md)
+- [An independent trial of the media fixes](media-trial.md)
 - [Making `source` on request](source-on-request.md)
 - [HDR and surround sound without transcoding](hdr-and-surround.md)
 - [Audio segments that join without a click](audio-joins.md)

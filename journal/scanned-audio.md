@@ -33,7 +33,7 @@ the keyframes that are in every longest ascending subsequence. That alone failed
 The test found another bug. Above 30 fps, a segment can begin one frame before a keyframe that is no seek point, and a worker that started at that
 keyframe lost the frame.
 
-## VLC's held picture: two failed attempts
+## VLC's held picture
 
 VLC showed 190 and 194 of 285 frames of two films with a hole. The second header lists the hidden frames.
 
@@ -41,8 +41,10 @@ VLC showed 190 and 194 of 285 frames of two films with a hole. The second header
 |---|---|
 | In `skip` segments | The decoding times step back by 0.5 s. VLC lost 8 frames there, and the rest of that interval differed from FFmpeg's |
 | Always | 284 or 285 of 285 frames. But from the film's start, where the decoding times are negative, its MPEG-TS output had the picture 0.41 s before the sound |
+| Always, with its decoding times moved to those of the first header | Chosen. VLC passes on every frame that FFmpeg decodes, with the picture within 0.04 s of the sound. Its own video output wrote 576 pictures for a film of 576 frames with two corrupt ones |
 
-Neither is in the product. Not tried: the second header in `skip` segments, with its decoding times moved to those of the first.
+The edge edits the header's times, and so copies each segment once. Doing that only for `skip` segments would save the copy, but the segment before a hole
+has a held frame whose duration also moves the decoding times. That was not built.
 
 ## The scan's priority
 
