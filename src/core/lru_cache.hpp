@@ -21,6 +21,7 @@ class LruCache {
       return std::nullopt;
     }
     entries_.splice(entries_.begin(), entries_, found->second);
+    found->second->is_recent = true;
     return found->second->value;
   }
 
@@ -49,6 +50,18 @@ class LruCache {
     }
   }
 
+  /// Removes the entries that have been neither inserted nor found since the previous call.
+  void erase_unused() {
+    while (!entries_.empty() && !entries_.back().is_recent) {
+      erase(entries_.back().key);
+    }
+    for (Entry& entry : entries_) {
+      entry.is_recent = false;
+    }
+  }
+
+  bool empty() const { return entries_.empty(); }
+
   /// Returns the least recently used first.
   std::vector<std::pair<Key, Value>> list_entries() const {
     std::vector<std::pair<Key, Value>> result;
@@ -63,6 +76,7 @@ class LruCache {
     Key key;
     Value value;
     std::size_t size;
+    bool is_recent = true;
   };
 
   std::size_t capacity_;

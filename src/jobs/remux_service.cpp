@@ -10,6 +10,7 @@ constexpr std::size_t maximum_remote_backlog = 256;
 constexpr std::size_t maximum_backlog = 4096;
 constexpr std::size_t recent_video_bytes = 24 << 20;
 constexpr std::size_t recent_audio_bytes = 32 << 20;
+constexpr Duration recent_segment_lifetime = 30s;
 /// A track of copied audio is made with the video until nobody has requested it for this long.
 constexpr Duration played_audio_lifetime = 30s;
 /// A film may be ahead of its share of the link by this time.
@@ -30,8 +31,8 @@ RemuxService::RemuxService(Rpc& rpc, Catalogue& catalogue, SegmentJobQueue& queu
       film_bits_per_second_(film_bits_per_second),
       waiting_permits_(rpc.get_loop(), permits_per_slot * queue.get_remux_slot_count()),
       playback_permits_(rpc.get_loop(), permits_per_slot * queue.get_remux_slot_count()),
-      recent_video_(recent_video_bytes),
-      recent_audio_(recent_audio_bytes),
+      recent_video_(rpc.get_loop(), recent_video_bytes, recent_segment_lifetime),
+      recent_audio_(rpc.get_loop(), recent_audio_bytes, recent_segment_lifetime),
       played_audio_(rpc.get_loop(), played_audio_lifetime),
       send_end_times_(charged_film_count) {
   rpc.register_method(make_unsaved_segment_method, std::bind_front(&RemuxService::handle_request, this));

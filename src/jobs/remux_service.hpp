@@ -1,7 +1,7 @@
 #pragma once
 
+#include "core/expiring_cache.hpp"
 #include "core/expiring_set.hpp"
-#include "core/lru_cache.hpp"
 #include "core/semaphore.hpp"
 #include "jobs/segment_job_queue.hpp"
 
@@ -35,7 +35,7 @@ class RemuxService {
   void start_job(const FilmRecord& film, const UnsavedSegmentRequest& request);
   /// `keys` are those of `job` and its companions.
   Task<RenditionBytes> run_job(SegmentJob job, std::vector<SegmentKey> keys);
-  LruCache<SegmentKey, Bytes>& get_cache(const SegmentKey& key) {
+  ExpiringCache<SegmentKey, Bytes>& get_cache(const SegmentKey& key) {
     return key.track.rendition == source_rendition ? recent_video_ : recent_audio_;
   }
 
@@ -48,8 +48,8 @@ class RemuxService {
   Semaphore playback_permits_;
   std::map<SegmentKey, Future<RenditionBytes>> pending_jobs_;
   /// For viewers who watch together, and for the responses that read a segment twice.
-  LruCache<SegmentKey, Bytes> recent_video_;
-  LruCache<SegmentKey, Bytes> recent_audio_;
+  ExpiringCache<SegmentKey, Bytes> recent_video_;
+  ExpiringCache<SegmentKey, Bytes> recent_audio_;
   ExpiringSet<TrackKey> played_audio_;
   /// When each film's replies so far would have been sent at `film_bits_per_second_`.
   LruCache<FilmId, TimePoint> send_end_times_;

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration request_timeout = 3s;
 /// A segment takes milliseconds, and a worker that must first open the film about a tenth of a second.
 constexpr Duration hedge_delay = 400ms;
+constexpr Duration received_segment_lifetime = 30s;
 constexpr Duration refusal_lifetime = 10s;
 constexpr std::size_t received_segment_bytes = 24 << 20;
 
@@ -26,7 +27,7 @@ RemuxingSegments::RemuxingSegments(Rpc& rpc, Membership& membership, Catalogue& 
       sources_(sources),
       saved_(saved),
       refused_films_(rpc.get_loop(), refusal_lifetime),
-      received_segments_(received_segment_bytes) {}
+      received_segments_(rpc.get_loop(), received_segment_bytes, received_segment_lifetime) {}
 
 Task<std::optional<Bytes>> RemuxingSegments::fetch(SegmentKey key, FetchOptions options) {
   if (should_request(key)) {

@@ -2,8 +2,8 @@
 
 #include "catalogue/catalogue.hpp"
 #include "cluster/membership.hpp"
+#include "core/expiring_cache.hpp"
 #include "core/expiring_set.hpp"
-#include "core/lru_cache.hpp"
 #include "net/rpc/rpc.hpp"
 #include "replication/segment_service.hpp"
 #include "source/film_source_manager.hpp"
@@ -49,7 +49,7 @@ class RemuxingSegments final : public SegmentService {
   SegmentService& saved_;
   ExpiringSet<FilmId> refused_films_;
   /// Those of other hosts, for viewers who watch together and for the responses that read a segment twice.
-  LruCache<SegmentKey, Bytes> received_segments_;
+  ExpiringCache<SegmentKey, Bytes> received_segments_;
 };
 
 }  // namespace playhead

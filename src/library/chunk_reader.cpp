@@ -4,6 +4,8 @@ namespace playhead {
 namespace {
 
 constexpr std::size_t cached_chunk_count = 24;
+/// A playing viewer's next segment, which begins in the same chunk, follows within this time.
+constexpr Duration cache_lifetime = 5s;
 constexpr std::int64_t read_ahead_chunk_count = 4;
 
 Task<Bytes> wait_for_slice(Future<OptionalSegment> read, ByteRange chunk_range, ByteRange range, std::stop_token stop) {
@@ -17,7 +19,10 @@ Task<Bytes> wait_for_slice(Future<OptionalSegment> read, ByteRange chunk_range, 
 }  // namespace
 
 ChunkReader::ChunkReader(const LibraryContext& context, SourceStore& store)
-    : context_(context), store_(store), tree_(context, store), cache_(cached_chunk_count) {}
+    : context_(context),
+      store_(store),
+      tree_(context, store),
+      cache_(context.loop, cached_chunk_count, cache_lifetime) {}
 
 Task<Bytes> ChunkReader::read_range(const FilmId& film, const SourceFile& file, const HostCopies& copies,
                                     ByteRange range, std::stop_token stop) {

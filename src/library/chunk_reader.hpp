@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/lru_cache.hpp"
+#include "core/expiring_cache.hpp"
 #include "library/chunk_tree.hpp"
 #include "library/library_context.hpp"
 #include "library/library_protocol.hpp"
@@ -36,7 +36,7 @@ class ChunkReader {
   SourceStore& store_;
   ChunkTree tree_;
   /// Concurrent reads of a chunk share one transfer.
-  LruCache<SegmentKey, Future<OptionalSegment>> cache_;
+  ExpiringCache<SegmentKey, Future<OptionalSegment>> cache_;
 };
 
 }  // namespace playhead

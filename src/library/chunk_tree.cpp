@@ -25,7 +25,7 @@ ChunkTree::ChunkTree(const LibraryContext& context, SourceStore& store)
       store_(store),
       popular_films_(context.loop, popular_film_lifetime),
       demands_(tracked_chunk_count),
-      relayed_chunks_(relayed_chunk_count) {
+      relayed_chunks_(context.loop, relayed_chunk_count, demand_window) {
   context.rpc.register_method(share_method,
                               [this](Request request, const RpcContext&) { return serve_request(std::move(request)); });
 }

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "core/expiring_cache.hpp"
 #include "core/expiring_set.hpp"
-#include "core/lru_cache.hpp"
 #include "library/library_context.hpp"
 #include "replication/segment_messages.hpp"
 #include "store/source_store.hpp"
@@ -57,7 +57,7 @@ class ChunkTree {
   ExpiringSet<FilmId> popular_films_;
   LruCache<SegmentKey, Demand> demands_;
   /// The level is in the key, because a group's relay may wait for a host that waits for it as the site's.
-  LruCache<std::pair<SegmentKey, Level>, Future<OptionalSegment>> relayed_chunks_;
+  ExpiringCache<std::pair<SegmentKey, Level>, Future<OptionalSegment>> relayed_chunks_;
 };
 
 }  // namespace playhead

@@ -7,6 +7,8 @@ namespace {
 
 /// The approximate memory of a cache entry beside its bytes.
 constexpr std::size_t cache_entry_overhead = 640;
+/// A host that has sent a segment redirects other hosts to its recipients for this long.
+constexpr Duration cache_lifetime = 30s;
 /// Long enough for a host that lacks a film's latest entry to receive it from etcd or its peers.
 constexpr Duration other_source_purge_delay = 20s;
 
@@ -20,8 +22,8 @@ LocalSegments::LocalSegments(EventLoop& loop, SegmentStore& store, CatalogueRepl
     : loop_(loop),
       store_(store),
       catalogue_(catalogue),
-      cache_(cache_bytes),
-      recent_reads_(cache_bytes),
+      cache_(loop, cache_bytes, cache_lifetime),
+      recent_reads_(loop, cache_bytes, cache_lifetime),
       catalogue_subscription_(catalogue.subscribe([this](const FilmId& film) {
         purge_if_removed(film);
         purge_other_sources(film);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "catalogue/catalogue_replica.hpp"
-#include "core/lru_cache.hpp"
+#include "core/expiring_cache.hpp"
 #include "replication/segment_messages.hpp"
 #include "store/segment_store.hpp"
 
@@ -50,10 +50,10 @@ class LocalSegments {
   EventLoop& loop_;
   SegmentStore& store_;
   CatalogueReplica& catalogue_;
-  LruCache<SegmentKey, ChecksummedBytes> cache_;
+  ExpiringCache<SegmentKey, ChecksummedBytes> cache_;
   /// The keys that the cache would hold if it kept every read. Most segments are read once, and the kernel caches their
   /// files, so only a second read is kept.
-  LruCache<SegmentKey, std::monostate> recent_reads_;
+  ExpiringCache<SegmentKey, std::monostate> recent_reads_;
   std::map<SegmentKey, Future<OptionalSegment>> loads_;
   std::multiset<FilmId> hidden_films_;
   /// The FilmRecord::removal_version for which report_retained_segments() has last reported each film.
