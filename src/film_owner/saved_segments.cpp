@@ -214,7 +214,10 @@ void SavedSegments::protect_positions(const RenditionId& rendition, const Segmen
   for (const SegmentRange block : blocks) {
     if (const auto [entry, is_new] = protections.try_emplace(block); is_new) {
       for (const TrackKey& track : list_job_tracks(rendition)) {
-        entry->second.push_back(film_.segments.protect_range(track, block));
+        // Each protected range costs calls to its replica hosts, which have no segment that is made on request.
+        if (track.rendition != source_rendition || !film_.is_source_unplanned()) {
+          entry->second.push_back(film_.segments.protect_range(track, block));
+        }
       }
     }
   }
