@@ -75,3 +75,10 @@ mean of the two, which a unit test checks; the pre-roll is within 0.7 to 1.4 of 
 
 The planner's tests no longer take their costs from the product. `SegmentJobQueue` gets its cost model as an argument, and they pass the round
 numbers for which their scenarios were written. The three tests of crashing encoders state the cores that fit one run.
+
+## Audio in `source`
+
+Every simulated video job paid for an audio track, because a synthetic film has none. Once the simulator's kept films were remuxed on request, an exact
+seek in `source` took up to 0.24 s in `short-loss`: 45 ms for each segment from the keyframe on, one after another. The real job of that kind
+encodes no audio, and `bench/source_viewers.py` measures 5 ms for it. So only transcodes pay now. This was changed after that run, and it lowers
+the warm p99. It leaves out the stereo track of a `source` viewer, about 35 ms for a first segment that nobody has played.

@@ -73,13 +73,14 @@ SegmentCost compute_segment_cost(const MediaIndex& media, std::span<const Rendit
       ++audio_track_count;
     }
   }
-  output_cost += audio_cost * std::max(audio_track_count, output_cost > 0 ? 1 : 0);
+  const bool is_transcode = media.info.get_rendition(renditions.back()).is_transcode();
+  output_cost += audio_cost * std::max(audio_track_count, is_transcode ? 1 : 0);
 
   const SegmentSource& source = media.segments.at(index.value);
   const std::uint64_t random = compute_checksum(fmt::format("{} {} {}", index, source.range.begin, source.range.end));
   const double factor = 0.7 + 0.6 * std::ldexp(static_cast<double>(random), -64);
   const double weighted_duration_s = media.info.timeline.get_segment_duration_s(index) * factor;
-  if (!media.info.get_rendition(renditions.back()).is_transcode()) {
+  if (!is_transcode) {
     return {.frames_s = output_cost * weighted_duration_s};
   }
   const double decoding_cost = get_decoding_cost(media.info, byte_divisor);

@@ -42,7 +42,7 @@ struct SegmentCost {
   }
 };
 
-/// `renditions` are those of FilmEncoder::encode_segment(). A video job pays for one audio track even if the film has
+/// `renditions` are those of FilmEncoder::encode_segment(). A transcode pays for one audio track even if the film has
 /// none, as a synthetic one does not. The film stands for one of `byte_divisor` times its bit rate. The segment's
 /// random factor, uniform in [0.7, 1.3), is seeded by its index and its range in the source file.
 SegmentCost compute_segment_cost(const MediaIndex& media, std::span<const RenditionId> renditions, SegmentIndex index,

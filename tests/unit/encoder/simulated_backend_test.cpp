@@ -152,6 +152,12 @@ TEST_F(SimulatedBackendTest, RungsShareTheirDecodingAndAudioIsNotFree) {
   EXPECT_NEAR(recorder.serial_s, 0.022 * weighted_duration_s, 1e-6);
 }
 
+TEST_F(SimulatedBackendTest, RemuxPaysOnlyForTheAudioThatItEncodes) {
+  film.media.info.renditions.push_back({.id = source_rendition});
+  EXPECT_NEAR(compute_cost(0, {audio, source_rendition}).frames_s,
+              compute_cost(0, {source_rendition}).frames_s + compute_cost(0, {audio}).frames_s, 1e-9);
+}
+
 TEST(CostModel, IsWithinTenPercentOfTheCalibration) {
   struct Measurement {
     Rendition source;
