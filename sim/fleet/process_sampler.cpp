@@ -52,7 +52,9 @@ void ProcessSampler::find_new_workers(TimePoint now) {
     const pid_t parent =
         known_parents.contains(pid) ? known_parents.at(pid) : read_process_status(pid).value_or(ProcessStatus()).parent;
     parents_[pid] = parent;
-    if (hosts_.contains(parent) && !workers_.contains(pid)) {
+    // On a busy machine, the pid of a host that has exited soon belongs to a process of another fleet.
+    if (hosts_.contains(parent) && !workers_.contains(pid) &&
+        read_process_status(parent).value_or(ProcessStatus()).parent == ::getpid()) {
       if (const std::string command = read_worker_command(pid); !command.empty()) {
         workers_[pid] = {.host = parent,
                          .is_encoder = command == "encode",
