@@ -24,10 +24,10 @@ void RunTracker::record_change(const Event& change) {
     runs_[change.get("part_of")].parts.push_back(change.get("run_id"));
   }
   run.was_moved = run.was_moved || action == "moved";
-  if (change.fields.contains("late_index")) {
-    run.hedge = {change.get<SegmentIndex>("late_index"), change.time};
-    if (run.host && run.last_index >= run.hedge->index) {
-      run.hedge->last_indexes[*run.host] = run.last_index;
+  if (action == "moved") {
+    run.move = {change.fields.value("late_index", run.host ? run.last_index + 1 : range.begin), change.time};
+    if (run.host) {
+      run.move->last_indexes[*run.host] = run.last_index;
     }
   }
   if (!run.ranges.empty()) {
@@ -40,10 +40,10 @@ void RunTracker::record_change(const Event& change) {
 void RunTracker::record_begin(const Event& begin) {
   const SegmentKey key = begin.get_segment();
   Run& run = runs_[begin.get("run_id")];
-  if (run.hedge && key.index > run.hedge->index && begin.time > run.hedge->time + assignment_delay_s) {
-    run.hedge.reset();
-  } else if (run.hedge && key.index >= run.hedge->index) {
-    run.hedge->last_indexes[begin.get_host()] = key.index;
+  if (run.move && key.index > run.move->index && begin.time > run.move->time + assignment_delay_s) {
+    run.move.reset();
+  } else if (run.move && key.index >= run.move->index) {
+    run.move->last_indexes[begin.get_host()] = key.index;
   }
   run.was_moved = run.was_moved && run.host == begin.get_host();
   run.was_resized = run.was_resized && key.index > run.last_index;
@@ -93,14 +93,14 @@ std::string_view RunTracker::judge_begin(const Event& begin) const {
   if (run.track != key.track || !latest_begin || !is_assigned(run, key.index, begin.time, true)) {
     return "an encoder began a segment outside every logged run";
   }
-  const bool is_hedged = run.hedge && run.hedge->permits(begin);
+  const bool is_moving = run.move && run.move->permits(begin);
   const bool was_dispatched =
       run.idle_dispatch_time && run.last_begin_time < *run.idle_dispatch_time + assignment_delay_s;
-  if (run.host && run.host != begin.get_host() && !run.was_moved && !was_dispatched && !is_hedged) {
+  if (run.host && run.host != begin.get_host() && !run.was_moved && !was_dispatched && !is_moving) {
     return "a run moved to another host without a cause";
   }
   if (run.host && key.index <= run.last_index && !run.was_resized && !repeatable_segments_.contains(key) &&
-      !was_returned(run, key.index) && !is_hedged) {
+      !was_returned(run, key.index) && !is_moving) {
     return "a run went back without a cause";
   }
   static const SegmentSet no_segments;
@@ -129,7 +129,7 @@ bool RunTracker::is_assigned(const Run& run, SegmentIndex index, double time, bo
   });
 }
 
-bool RunTracker::Hedge::permits(const Event& begin) const {
+bool RunTracker::Move::permits(const Event& begin) const {
   const auto last_index = last_indexes.find(begin.get_host());
   return last_index == last_indexes.end() ? last_indexes.size() < 2 && begin.get_segment().index >= index
                                           : begin.get_segment().index > last_index->second;

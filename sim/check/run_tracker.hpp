@@ -46,7 +46,8 @@ class RunTracker {
 
  private:
   /// Two hosts go forward from `index`, each on its own, until the former one must know that the run has left it.
-  struct Hedge {
+  /// After a hedge that is the late segment, and otherwise the first that has not been begun.
+  struct Move {
     /// Returns whether `begin` carries this out.
     bool permits(const Event& begin) const;
 
@@ -69,7 +70,7 @@ class RunTracker {
     /// Until when the run may be dispatched as an idle one, and when it was, unless it has changed its host since.
     double dispatch_deadline = -infinite_time;
     std::optional<double> idle_dispatch_time;
-    std::optional<Hedge> hedge;
+    std::optional<Move> move;
     /// For a part of a split run, its segments and the time of its creation.
     std::optional<SegmentSet> stripes;
     double creation_time = 0;

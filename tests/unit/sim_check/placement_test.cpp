@@ -453,6 +453,21 @@ TEST_F(FaultScopeTest, ASegmentIsRepeatedOnlyIfItsJobHasFailedOnASlowHost) {
   EXPECT_THAT(count_violations(), IsEmpty());
 }
 
+TEST_F(FaultScopeTest, FormerHostGoesOnUntilItMustKnowOfAMove) {
+  add_fault(10, 100, "slow_host", {{"host_index", 1}, {"cause", "disk"}});
+  encode_segment(19, 100, {{"run_id", "b"}, {"host_index", 1}});
+  add_event(19.6, "job_failed", {{"host_index", 1}, {"index", 100}});
+  add_placement(19.7,
+                {{"cause", "fault"}, {"action", "moved"}, {"run_id", "b"}, {"first_index", 100}, {"end_index", 200}});
+  encode_segment(19.8, 100, {{"run_id", "b"}, {"host_index", 3}});
+  encode_segment(19.9, 101, {{"run_id", "b"}, {"host_index", 1}});
+  encode_segment(20.4, 101, {{"run_id", "b"}, {"host_index", 3}});
+  encode_segment(23, 102, {{"run_id", "b"}, {"host_index", 3}});
+  EXPECT_THAT(count_violations(), IsEmpty());
+  encode_segment(24, 103, {{"run_id", "b"}, {"host_index", 1}});
+  expect_violation("moved to another host");
+}
+
 TEST_F(FaultScopeTest, OneThrottlingPermitsOneMove) {
   add_statement(10, {{"state", "waiting"}});
   add_event(12, "run_throttled", {{"run_id", "a"}});
