@@ -148,7 +148,7 @@ class Causes:
             link_requests, renditions = [opening, *requests_by_link[viewer]], {rendition}
             for request, following in zip(link_requests, [*link_requests[1:], None]):
                 start, end = request["start"] - CLOCK_TOLERANCE_S, request["time"] + STATEMENT_EFFECT_S
-                if rendition == "auto":
+                if "player" in opening:
                     renditions = renditions | {request.get("rendition", rendition)}
                     # Unlike the other links, it is not revoked at once, so the host can infer a pause.
                     silence_end = following["start"] if following else revocation_times.get(viewer, math.inf)

@@ -43,7 +43,7 @@ def run_link_player(fleet: Fleet, entry: CatalogueEntry, player: str, name: str,
         recorder.sleep_until(phase.start)
         while (now := recorder.get_time()) < min(phase.end, end - MIN_LIFETIME_S):
             deadline = min(end, max(now, upgrade_end) + generator.uniform(*LINK_LIFETIME_S))
-            if not (balancer := open_link(fleet, entry, player, f"{name}-{generator.getrandbits(32)}")):
+            if not (balancer := open_link(fleet, entry, player, f"{name}-{generator.getrandbits(32)}", upgrade_end)):
                 time.sleep(RETRY_DELAY_S)
                 continue
             if player == SCRIPTED_PLAYER:
@@ -53,16 +53,20 @@ def run_link_player(fleet: Fleet, entry: CatalogueEntry, player: str, name: str,
             balancer.delete_link()
 
 
-def open_link(fleet: Fleet, entry: CatalogueEntry, player: str, member: str) -> LinkBalancer | None:
+def open_link(fleet: Fleet, entry: CatalogueEntry, player: str, member: str, upgrade_end: float) -> LinkBalancer | None:
     if not (member_fleet := fleet.issue_token(member)):
         return None
     position_s = entry.get_latest_film().draw_position_s(random.Random(member), 3 * LINK_LIFETIME_S[1])
-    body = {"film_id": entry.id, "plain": True, "rendition": "auto", "position_s": position_s}
+    # The earlier release has no adaptive links.
+    rendition = (
+        "auto" if fleet.transport.recorder.get_time() > upgrade_end else entry.get_latest_film().stated_renditions[0]
+    )
+    body = {"film_id": entry.id, "plain": True, "rendition": rendition, "position_s": position_s}
     url = f"{random.choice(fleet.host_urls)}/v1/viewings"
     opening = member_fleet.call_api("POST", url, body, kind="open_link", film=entry.id, player=player)
     if opening["status"] != 200:
         return None
-    balancer = LinkBalancer(fleet, entry.get_latest_film(), opening, player)
+    balancer = LinkBalancer(fleet, entry.get_latest_film(), opening, player, upgrade_end)
     if get_profile(opening) == entry.get_latest_film().profile:
         return balancer
     # No viewer has fetched the timeline of the film's new profile yet.

@@ -28,7 +28,9 @@ def remove_host(url: str) -> str:
 class LinkBalancer:
     """Stays with one host until a request fails there, or until change_host(). Any thread may use it."""
 
-    def __init__(self, fleet: Fleet, film: Film, opening: Json, player: str) -> None:
+    def __init__(self, fleet: Fleet, film: Film, opening: Json, player: str, upgrade_end: float) -> None:
+        """The link stays at its host until upgrade_end, because the earlier release serves only its own links."""
+        self._upgrade_end = upgrade_end
         self._fleet = fleet
         self._film = film
         self._opening = opening
@@ -39,7 +41,8 @@ class LinkBalancer:
         self.base_path: str = urlsplit(opening["reply"]["base_urls"][0]).path
 
     def change_host(self) -> None:
-        self._host_url = random.choice([url for url in self._fleet.host_urls if url != self._host_url])
+        if self._fleet.transport.recorder.get_time() > self._upgrade_end:
+            self._host_url = random.choice([url for url in self._fleet.host_urls if url != self._host_url])
 
     def forward_request(self, path: str, headers: dict[str, str] | None = None) -> Reply:
         """path may be a URL, as in the pathways of content steering."""
@@ -52,6 +55,9 @@ class LinkBalancer:
             if record["status"]:
                 break
             self.change_host()
+        # A retiring host sends a player to another host's own name.
+        if (host_url := f"http://{urlsplit(transport.headers.get('Location', '')).netloc}") in self._fleet.host_urls:
+            self._host_url = host_url
         return Reply(record, transport.content, transport.headers)
 
     def fetch_path(self, path: str, deadline: float) -> Reply:

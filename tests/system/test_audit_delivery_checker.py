@@ -34,7 +34,7 @@ def make_adaptive_link(*records):
     """Its player requests one entry of 480p at 101 s, and the init segment of 720p."""
     reply = OPEN_REPLY | {"viewer_key": "link"}
     return [
-        make_request(100, kind="open_link", body={"rendition": "auto"}, reply=reply),
+        make_request(100, kind="open_link", body={"rendition": "auto"}, player="scripted", reply=reply),
         make_request(101, kind="link_media", viewer="link", rendition="480p", span=SpanKey("film", "480p", 1, 2)),
         make_request(101, kind="init", viewer="link", rendition="720p", index=-1),
         *records,
