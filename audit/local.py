@@ -14,7 +14,9 @@ from audit.services.processes import find_free_address, start_process
 
 SETUP_DURATION_S = 10
 SWARM_ADDRESS = "127.1.0.254"
-DEFAULT_PHASES = "active:50,overload:30,active:10,quiet:50,active:20,sites:80,faults:180,active:20,restart:120"
+DEFAULT_PHASES = (
+    "active:50,overload:30,active:10,quiet:50,active:20,sites:80,retire:40,faults:180,active:20,restart:120"
+)
 HOST_CONFIG = """
 log_level = "debug"
 encoder = {{ backend = "{encoder}", simulated_cost = "sleep", cores = 4 }}

@@ -8,7 +8,8 @@ from typing import NamedTuple
 # upgrade: as active, while the hosts change from an earlier release to this one, one after another.
 # restart: every host is killed and loses its source pieces, and the segments served so far are requested again.
 # sites: as active, while one site after another goes silent or loses power, with no other fault.
-PHASE_NAMES = ("active", "faults", "quiet", "overload", "upgrade", "restart", "sites")
+# retire: as active, while the hosts of one site retire and return with empty disks, with no other fault.
+PHASE_NAMES = ("active", "faults", "quiet", "overload", "upgrade", "restart", "sites", "retire")
 SITE_COUNT = 3
 # Above etcd's lease, and as long again for the site's return.
 SITE_OUTAGE_S = 20

@@ -137,6 +137,7 @@ def measure_coverage(history: History, causes: Causes) -> Json:
         "device_replies": Counter(request["status"] for request in requests if "device" in request),
         "streams_over_limit": len(list_displaced_viewers(history)),
         "probes_without_a_site": len(list_judged_probes(history)),
+        "retired_hosts": len(history.list_records("retired")),
         "idle_runs": len(list_idle_runs(history)),
         "backup_exit_codes": Counter(backup["exit_code"] for backup in history.list_records("backup")),
         "restored_films": sum(len(restore["backup"]["films"]) for restore in history.list_records("restore")),

@@ -1,5 +1,6 @@
 """The faults that a machine can inject into its own host."""
 
+import glob
 import os
 import random
 import shutil
@@ -126,7 +127,8 @@ class FaultInjector:
     def _choose_recent_files(self, pattern: str) -> list[Path]:
         """The newest files are the most likely to be read soon."""
         modification_times = {}
-        for path in self._host.data_directory.glob(pattern):
+        # Unlike Path.glob(), this skips a directory that the host deletes meanwhile.
+        for path in map(Path, glob.glob(f"{glob.escape(str(self._host.data_directory))}/{pattern}")):
             with suppress(FileNotFoundError):
                 modification_times[path] = path.stat().st_mtime
         paths = sorted(modification_times, key=modification_times.__getitem__)[-RECENT_FILE_COUNT:]

@@ -18,7 +18,7 @@ from typing import NamedTuple
 from audit.host.faults import ENVIRONMENT_FAULTS, MACHINE_WIDE_FAULTS, PROCESS_FAULTS, FaultInjector
 from audit.host.process import HostProcess
 from audit.records import FORMAT_VERSION, Json, read_records
-from audit.schedule import SITE_OUTAGE_S, Phase
+from audit.schedule import SITE_COUNT, SITE_OUTAGE_S, Phase
 
 # From below the failure detector's second to above etcd's lease.
 FAULT_DURATIONS_S = (0.2, 0.7, 1.5, 3, 6, 12)
@@ -93,6 +93,8 @@ class Supervisor:
                         self._run_fault_phase(phase, pool)
                     elif phase.name == "sites":
                         self._run_site_phase(phase)
+                    elif phase.name == "retire" and self._options.site == self._options.seed % SITE_COUNT:
+                        self._inject_faults([PlannedFault(phase.start, phase.end, "retire", None)])
                     elif phase.name == "upgrade" and self._host.command != self._command:
                         self._upgrade_host(phase)
                     elif phase.name == "restart":
@@ -166,7 +168,13 @@ class Supervisor:
         """Return whether the host can be switched off. Only a restart ends the retirement."""
         with self._injector.record_fault("retire"):
             while self._recorder.get_time() < deadline:
-                if self._fetch_json(f"/v1/hosts/{self._host.address}/retire", "POST").get("is_complete"):
+                progress = self._fetch_json(f"/v1/hosts/{self._host.address}/retire", "POST")
+                self._recorder.write_record("retirement_progress", reply=progress)
+                # The clients probe every host on purpose, so they never stop counting as its viewers.
+                counts = [
+                    count for name, count in progress.items() if name.endswith("_count") and name != "viewer_count"
+                ]
+                if counts and not any(counts):
                     self._recorder.write_record("retired")
                     return True
                 time.sleep(RETIREMENT_POLL_INTERVAL_S)
