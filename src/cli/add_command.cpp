@@ -157,7 +157,7 @@ void add_import_commands(CLI::App& app) {
       ->required();
   add.add_option("--file-index")
       ->description("The file of a multi-file torrent, counted from 0; by default the main video, or every episode")
-      ->check(CLI::NonNegativeNumber);
+      ->check(make_non_negative_validator());
   add.add_flag("--wait")->description("Return once a torrent's films are ready, or fail with the cause");
   add.add_flag("--allow-incomplete")->description("Add a local video although it is truncated or partly zeros");
   FleetClient::add_options(add);

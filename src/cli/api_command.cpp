@@ -91,6 +91,13 @@ Json ApiCommand::fetch_list(const std::string& name) const {
 
 std::string get_film_path(const std::string& film) { return "/v1/films/" + encode_url_component(film); }
 
+CLI::Validator make_non_negative_validator() {
+  const auto validate = [](const std::string& text) {
+    return CLI::NonNegativeNumber(text).empty() ? "" : fmt::format("'{:.100}' is not a number of at least 0", text);
+  };
+  return {validate, "NONNEGATIVE"};
+}
+
 CLI::App& add_json_flag(CLI::App& command) {
   command.add_flag("--json")->description("Print the result as JSON");
   return command;

@@ -47,6 +47,8 @@ class ApiCommand {
 };
 
 CLI::App& add_json_flag(CLI::App& command);
+/// Like CLI::NonNegativeNumber, whose message spells out the largest double.
+CLI::Validator make_non_negative_validator();
 
 std::string get_film_path(const std::string& film);
 

@@ -78,7 +78,7 @@ void add_link_command(CLI::App& app) {
   link.add_option("--position-s")
       ->description("Where playback starts")
       ->type_name("SECONDS")
-      ->check(CLI::NonNegativeNumber);
+      ->check(make_non_negative_validator());
   link.add_option("--rendition")
       ->description("A video rendition, or auto (the default), which lets the player switch among them")
       ->type_name("NAME");

@@ -53,7 +53,7 @@ void add_retire_command(CLI::App& app) {
   command.add_option("--timeout-s")
       ->description("Stop waiting after this time, with exit code 3")
       ->type_name("SECONDS")
-      ->check(CLI::NonNegativeNumber);
+      ->check(make_non_negative_validator());
 }
 
 }  // namespace playhead
