@@ -11,6 +11,7 @@ import json
 import os
 import re
 import shutil
+import subprocess
 import tempfile
 import time
 from collections.abc import Iterator
@@ -21,7 +22,7 @@ from typing import Any
 from urllib.parse import urljoin, urlsplit
 
 from adaptive_players import COMMANDS, AdaptivePlayer
-from harness import Environment, Host, Process, find_free_address, send_request, wait_until
+from harness import Environment, Host, Process, find_free_address, get_binary, send_request, wait_until
 from harness.viewer_proxy import ViewerProxy
 from last_mile_films import get_film
 from real_swarm.report import describe_samples
@@ -61,7 +62,14 @@ def save_link(film: Path) -> None:
     """Save the film's default link for start_nginx(), unless that has been done."""
     if not (film.with_suffix(".hls") / "master.m3u8").exists():
         with make_environment() as environment:
-            copy_playlist(start_playhead(environment, film)[1], film.with_suffix(".hls") / "master.m3u8")
+            host, url = start_playhead(environment, film)
+            # A preparation decodes the film once for all renditions.
+            film_id = host.call_api("GET", "/v1/films")["films"][0]["film_id"]
+            command = [get_binary("playhead"), "prepare", film_id, "--server", host.url, "--rendition"]
+            command += re.findall(r"(?m)^(\d+p)/", send_request("GET", url).text)
+            variables = os.environ | {"PLAYHEAD_TOKEN": host.make_token("admin")}
+            subprocess.run(command, env=variables, stdout=subprocess.DEVNULL, check=True)
+            copy_playlist(url, film.with_suffix(".hls") / "master.m3u8")
 
 
 def start_nginx(environment: Environment, root: Path) -> str:
