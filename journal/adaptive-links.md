@@ -49,6 +49,7 @@ playhead, and encode up to 20 s that the player has.
 
 Players take a higher `BANDWIDTH` for a better picture. Beside a source of 3.3 Mbit/s, the 1080p transcode declares 5, so every
 fast player would have chosen a worse picture that costs 1.8 cores. Such transcodes are omitted if the source is H.264.
+At first only the means were compared. A steady source of 1.06 Mbit/s then declared a lower peak than its own 360p transcode, which therefore was the best variant.
 
 The transcodes could be listed in keyframe intervals like `source`, so that all variants align. A cold seek would then wait for
 up to 10 s of encoding. The three players that were run switch by time, and need no alignment.

@@ -95,9 +95,11 @@ TEST(PlaylistTest, MediaPlaylistListsExactDurations) {
               HasSubstr("VOD\n#EXTINF:2.002000,\n0.vtt\n"));
 }
 
-std::string list_link_videos_beside(std::int64_t bits_per_second, const std::string& codecs) {
+std::string list_link_videos_beside(std::int64_t bits_per_second, const std::string& codecs,
+                                    std::int64_t peak_bits_per_second = 0) {
   FilmInfo info{{}, build_video_ladder(1920, 1080)};
   info.renditions.push_back({source_rendition, RenditionKind::video, bits_per_second, codecs});
+  info.renditions.back().peak_bits_per_second = peak_bits_per_second;
   std::string names = choose_single_video(info, auto_rendition).value + ":";
   for (const RenditionId& id : list_link_videos(info)) {
     names += " " + id.value;
@@ -109,6 +111,11 @@ TEST(PlaylistTest, AdaptiveLinkOmitsTranscodesThatTheSourceReplaces) {
   EXPECT_EQ(list_link_videos_beside(3'300'000, "avc1.640028"), "source: source 720p 480p 360p");
   EXPECT_EQ(list_link_videos_beside(8'000'000, "avc1.640028"), "1080p: 720p source 1080p 480p 360p");
   EXPECT_EQ(list_link_videos_beside(2'000'000, "hvc1.1.6.L120.90"), "1080p: 720p 1080p source 480p 360p");
+}
+
+TEST(PlaylistTest, AdaptiveLinkOmitsTranscodesThatDeclareAHigherPeakThanTheSource) {
+  EXPECT_EQ(list_link_videos_beside(3'300'000, "avc1.640028", 3'600'000), "source: source 480p 360p");
+  EXPECT_EQ(list_link_videos_beside(6'000'000, "avc1.640028", 6'500'000), "1080p: 720p source 480p 360p");
 }
 
 TEST(PlaylistTest, SurroundSoundIsASecondGroupForEveryVideo) {
