@@ -286,13 +286,18 @@ void EtcdMembership::write_snapshot(const std::map<HostId, std::optional<HostInf
       encoded_hosts_.erase(id);
     }
   }
-  std::string text = R"({"hosts":[)";
-  for (const SharedText& host : std::views::values(encoded_hosts_)) {
+  const auto hosts = std::views::values(encoded_hosts_);
+  std::string text = dump_json(other_members);
+  text.pop_back();
+  text += R"(,"hosts":[)";
+  // The list always has this host.
+  text.reserve(text.size() + 2 * hosts.front().size() * hosts.size());
+  for (const SharedText& host : hosts) {
     text.append(host.get()).push_back(',');
   }
-  // The list always has this host.
   text.back() = ']';
-  files_.write_file(snapshot_name, Bytes(text.append(",").append(dump_json(other_members), 1)));
+  text.push_back('}');
+  files_.write_file(snapshot_name, Bytes(std::move(text)));
 }
 
 }  // namespace playhead

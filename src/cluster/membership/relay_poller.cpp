@@ -13,6 +13,8 @@ constexpr std::uint64_t hosts_per_group = 12;
 /// A poll that arrives this much later than an equal one still gets its answer.
 constexpr Duration shared_answer_lifetime = 250ms;
 constexpr Duration bypass_duration = 20s;
+/// A selection ranks all hosts, so a host keeps a usable group relay for this long.
+constexpr Duration selection_interval = 20s;
 
 }  // namespace
 
@@ -31,8 +33,11 @@ Task<ChangeBatch> RelayPoller::poll_changes(ChangeCursor cursor) {
   if (loop_.now() < bypass_end_time_) {
     co_return decode_change_batch(co_await poll_relay(std::move(cursor)));
   }
-  if (std::exchange(group_relay_version_, hosts_.get_version()) != hosts_.get_version()) {
+  const auto& hosts = hosts_.get_hosts();
+  if (!group_relay_ || !hosts.contains(*group_relay_) || !is_group_relay(hosts.at(*group_relay_)) ||
+      loop_.now() >= next_selection_time_) {
     group_relay_ = select_group_relay();
+    next_selection_time_ = loop_.now() + selection_interval;
   }
   co_return decode_change_batch(co_await (group_relay_ ? poll_group_relay(*group_relay_, cursor) : poll_relay(cursor)));
 }
@@ -44,7 +49,7 @@ Task<EncodedChangeBatch> RelayPoller::poll_group_relay(HostId relay, ChangeCurso
     // That code comes from a relay without etcd, which the group relay replaces.
     if (error.get_code() != ErrorCode::catalogue_unavailable) {
       bypass_end_time_ = loop_.now() + bypass_duration;
-      group_relay_version_ = 0;
+      group_relay_.reset();
     }
     throw;
   }
@@ -133,17 +138,21 @@ HostId RelayPoller::select_relay() const {
   return RendezvousHash(relays).rank_hosts(fmt::format("{}/{}", local_host, failure_count_), 1).front();
 }
 
+bool RelayPoller::is_group_relay(const HostInfo& host) const {
+  const HostInfo& local = hosts_.get_local_host();
+  return compute_checksum(host.id.value) % hosts_per_group == 0 && host.site == local.site &&
+         host.fleet_version >= local.fleet_version && !host.is_impaired() && !host.is_draining;
+}
+
 std::optional<HostId> RelayPoller::select_group_relay() const {
   if (hosts_.get_hosts().size() <= max_ungrouped_host_count) {
     return std::nullopt;
   }
   const HostInfo& local = hosts_.get_local_host();
-  const auto is_group_relay = [&local](const HostInfo& host) {
-    return compute_checksum(host.id.value) % hosts_per_group == 0 && host.site == local.site &&
-           host.fleet_version >= local.fleet_version && !host.is_impaired();
-  };
   const std::vector<HostId> relays =
-      is_group_relay(local) ? std::vector{local.id} : hosts_.rank_eligible_hosts(local.id.value, 1, is_group_relay);
+      is_group_relay(local)
+          ? std::vector{local.id}
+          : hosts_.rank_eligible_hosts(local.id.value, 1, std::bind_front(&RelayPoller::is_group_relay, this));
   return relays.empty() ? std::nullopt : std::optional(relays.front());
 }
 

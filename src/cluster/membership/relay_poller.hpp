@@ -38,6 +38,7 @@ class RelayPoller {
   Task<EncodedChangeBatch> answer_group_poll(ChangeCursor cursor, std::stop_token stop);
   Task<EncodedChangeBatch> run_shared_poll(ChangeCursor cursor);
   HostId select_relay() const;
+  bool is_group_relay(const HostInfo& host) const;
   std::optional<HostId> select_group_relay() const;
 
   EventLoop& loop_;
@@ -49,7 +50,7 @@ class RelayPoller {
   /// The directory's version and `failure_count_` for which `relay_` has been selected.
   std::pair<std::int64_t, std::int64_t> relay_inputs_;
   HostId relay_;
-  std::int64_t group_relay_version_ = 0;
+  TimePoint next_selection_time_;
   std::optional<HostId> group_relay_;
   /// After a group relay has failed, polls go directly to a relay until this time.
   TimePoint bypass_end_time_ = TimePoint::min();
