@@ -83,3 +83,14 @@ checkers require that log line, and that the library has the film. The bytes are
 - Stereo audio had come with the runs of `source`. Without them, the lead-in of an exact seek was refused, and a viewer who had just switched to a
   transcode waited in vain for the audio of what it had buffered. The owner now makes any polled track of such a film that no run is due to make.
 - `co_return` moved a `shared_ptr` that a scope guard still used.
+
+## A holder that is short of CPU
+
+On twelve hosts at full cost, one holder had two popular films, and seeks in `source` took up to 2.8 s. Its trace showed four causes.
+
+| Seen | Change |
+|---|---|
+| Jobs queued for 1.7 s behind one worker while another was idle for 0.4 s | A job waits 50 ms for its worker. That also replaces a rule for thumbnails, whose sheet takes a worker for seconds |
+| A link's backward seek had the priority of read-ahead, because it lay in the range that the link had read | A request for an earlier keyframe interval is a seek. A waiting viewer also raises the priority of a job that exists |
+| A job ran 2 s after the edge had taken another holder's answer | The last request that leaves stops its job |
+| Five consecutive segments each waited 0.4 s for the hedge | The overtaken holder is asked last for 30 s. Remembering the winner instead would keep an edge on another site for as long as it has viewers |

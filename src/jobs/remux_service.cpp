@@ -57,13 +57,15 @@ Task<Bytes> RemuxService::handle_request(UnsavedSegmentRequest request, RpcConte
     co_return *std::move(segment);
   }
   while (true) {
-    if (!pending_jobs_.contains(key)) {
+    std::shared_ptr<PendingJob> job = find_job(key);
+    // A second job for the key raises the priority of the first in the queue.
+    if (!job || (request.is_viewer_waiting && !job->is_viewer_waiting)) {
       if (pending_jobs_.size() >= (is_remote ? maximum_remote_backlog : maximum_backlog)) {
         throw Error(ErrorCode::over_capacity, fmt::format("{} segments await a remux", pending_jobs_.size()));
       }
-      start_job(*film, request);
+      job = start_job(*film, request);
     }
-    const RenditionBytes outputs = co_await pending_jobs_.at(key).get(no_deadline, context.stop);
+    const RenditionBytes outputs = co_await job->outputs.get(no_deadline, context.stop);
     // A job omits a companion that fails or needs further bytes.
     if (const auto output = outputs.find(key.track.rendition); output != outputs.end()) {
       co_return output->second;
@@ -71,23 +73,42 @@ Task<Bytes> RemuxService::handle_request(UnsavedSegmentRequest request, RpcConte
   }
 }
 
-void RemuxService::start_job(const FilmRecord& film, const UnsavedSegmentRequest& request) {
+std::shared_ptr<RemuxService::PendingJob> RemuxService::find_job(const SegmentKey& key) const {
+  const auto entry = pending_jobs_.find(key);
+  const std::shared_ptr<PendingJob> job = entry == pending_jobs_.end() ? nullptr : entry->second.lock();
+  return job && !job->outputs.is_ready() ? job : nullptr;
+}
+
+std::shared_ptr<RemuxService::PendingJob> RemuxService::start_job(const FilmRecord& film,
+                                                                  const UnsavedSegmentRequest& request) {
   SegmentJob job{.key = request.key,
                  .priority = {request.is_viewer_waiting ? Urgency::waiting : Urgency::playback, rpc_.get_loop().now()},
                  .is_scanned = film.is_scanned()};
   std::vector keys{job.key};
   for (const Rendition& track : film.info.alternate_audio) {
-    if (const SegmentKey key{film.make_track(track.id), job.key.index};
-        job.key.track.rendition == source_rendition && played_audio_.contains(key.track) &&
-        !pending_jobs_.contains(key) && !recent_audio_.find(key)) {
+    if (const SegmentKey key{film.make_track(track.id), job.key.index}; job.key.track.rendition == source_rendition &&
+                                                                        played_audio_.contains(key.track) &&
+                                                                        !find_job(key) && !recent_audio_.find(key)) {
       job.companions.push_back(track.id);
       keys.push_back(key);
     }
   }
-  const Future<RenditionBytes> outputs = start_task(rpc_.get_loop(), run_job(std::move(job), keys));
+  const std::stop_source stop;
+  const auto cancel = [this, stop, keys] {
+    stop.request_stop();
+    for (const SegmentKey& key : keys) {
+      if (!find_job(key)) {
+        pending_jobs_.erase(key);
+      }
+    }
+  };
+  const auto pending =
+      std::make_shared<PendingJob>(start_task(rpc_.get_loop(), run_job(std::move(job), keys, stop.get_token())),
+                                   request.is_viewer_waiting, Subscription(cancel));
   for (const SegmentKey& key : keys) {
-    pending_jobs_.emplace(key, outputs);
+    pending_jobs_[key] = pending;
   }
+  return pending;
 }
 
 void RemuxService::charge_link(const FilmRecord& film, const SegmentKey& key) {
@@ -103,12 +124,13 @@ void RemuxService::charge_link(const FilmRecord& film, const SegmentKey& key) {
   send_end_times_.insert(film.id, end_time + from_seconds(bit_count / film_bits_per_second_), 1);
 }
 
-Task<RenditionBytes> RemuxService::run_job(SegmentJob job, std::vector<SegmentKey> keys) {
-  const ScopeExit on_exit(
-      [&] { std::ranges::for_each(keys, [this](const SegmentKey& key) { pending_jobs_.erase(key); }); });
+Task<RenditionBytes> RemuxService::run_job(SegmentJob job, std::vector<SegmentKey> keys, std::stop_token stop) {
   const Subscription permit =
       co_await (job.priority.urgency == Urgency::waiting ? waiting_permits_ : playback_permits_).acquire();
-  RenditionBytes outputs = co_await queue_.make_unsaved_segments(std::move(job));
+  if (stop.stop_requested()) {
+    throw Error(ErrorCode::cancelled, fmt::format("nobody waits for segment {} any more", job.key.index));
+  }
+  RenditionBytes outputs = co_await queue_.make_unsaved_segments(std::move(job), std::move(stop));
   for (const SegmentKey& key : keys) {
     if (const auto output = outputs.find(key.track.rendition); output != outputs.end()) {
       get_cache(key).insert(key, output->second, output->second.size());

@@ -28,13 +28,22 @@ class RemuxService {
   RemuxService(Rpc& rpc, Catalogue& catalogue, SegmentJobQueue& queue, double film_bits_per_second);
 
  private:
+  /// The requests that wait for a job own it, and the last one stops it.
+  struct PendingJob {
+    Future<RenditionBytes> outputs;
+    bool is_viewer_waiting = false;
+    Subscription cancellation;
+  };
+
   Task<Bytes> handle_request(UnsavedSegmentRequest request, RpcContext context);
   /// Throws ErrorCode::over_capacity if other hosts take more of the film than `film_bits_per_second_`.
   void charge_link(const FilmRecord& film, const SegmentKey& key);
   /// A video job also makes the copied audio that viewers play, because that lies among the same source bytes.
-  void start_job(const FilmRecord& film, const UnsavedSegmentRequest& request);
+  std::shared_ptr<PendingJob> start_job(const FilmRecord& film, const UnsavedSegmentRequest& request);
   /// `keys` are those of `job` and its companions.
-  Task<RenditionBytes> run_job(SegmentJob job, std::vector<SegmentKey> keys);
+  Task<RenditionBytes> run_job(SegmentJob job, std::vector<SegmentKey> keys, std::stop_token stop);
+  /// Returns null unless an unfinished job makes `key`.
+  std::shared_ptr<PendingJob> find_job(const SegmentKey& key) const;
   ExpiringCache<SegmentKey, Bytes>& get_cache(const SegmentKey& key) {
     return key.track.rendition == source_rendition ? recent_video_ : recent_audio_;
   }
@@ -46,7 +55,7 @@ class RemuxService {
   /// A viewer who waits does not queue behind those who fill their buffers.
   Semaphore waiting_permits_;
   Semaphore playback_permits_;
-  std::map<SegmentKey, Future<RenditionBytes>> pending_jobs_;
+  std::map<SegmentKey, std::weak_ptr<PendingJob>> pending_jobs_;
   /// For viewers who watch together, and for the responses that read a segment twice.
   ExpiringCache<SegmentKey, Bytes> recent_video_;
   ExpiringCache<SegmentKey, Bytes> recent_audio_;

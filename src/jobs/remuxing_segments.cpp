@@ -5,7 +5,6 @@
 #include "core/hash.hpp"
 #include "core/log.hpp"
 #include "core/track_profile.hpp"
-#include "jobs/remux_service.hpp"
 
 namespace playhead {
 namespace {
@@ -15,6 +14,7 @@ constexpr Duration request_timeout = 3s;
 constexpr Duration hedge_delay = 400ms;
 constexpr Duration received_segment_lifetime = 30s;
 constexpr Duration refusal_lifetime = 10s;
+constexpr Duration demotion_lifetime = 30s;
 constexpr std::size_t received_segment_bytes = 24 << 20;
 
 }  // namespace
@@ -27,6 +27,7 @@ RemuxingSegments::RemuxingSegments(Rpc& rpc, Membership& membership, Catalogue& 
       sources_(sources),
       saved_(saved),
       refused_films_(rpc.get_loop(), refusal_lifetime),
+      demoted_hosts_(rpc.get_loop(), demotion_lifetime),
       received_segments_(rpc.get_loop(), received_segment_bytes, received_segment_lifetime) {}
 
 Task<std::optional<Bytes>> RemuxingSegments::fetch(SegmentKey key, FetchOptions options) {
@@ -36,8 +37,8 @@ Task<std::optional<Bytes>> RemuxingSegments::fetch(SegmentKey key, FetchOptions 
     }
     std::vector<SearchAttempt<Bytes>> attempts;
     for (const HostId& host : co_await list_remux_hosts(key)) {
-      attempts.emplace_back(
-          std::bind_front(&RemuxingSegments::request_segment, this, host, key, options.is_viewer_waiting));
+      attempts.emplace_back(std::bind_front(&RemuxingSegments::request_segment, this, host, attempts.empty(),
+                                            UnsavedSegmentRequest{key, options.is_viewer_waiting}));
     }
     if (auto segment = co_await search_with_hedging(rpc_.get_loop(), std::move(attempts), hedge_delay)) {
       co_return segment;
@@ -71,13 +72,19 @@ Task<std::vector<HostId>> RemuxingSegments::list_remux_hosts(SegmentKey key) {
     const std::size_t first = compute_checksum(key.track.film.value + rpc_.get_local_host().value) % hosts.size();
     std::ranges::rotate(hosts, hosts.begin() + static_cast<std::ptrdiff_t>(first));
   }
-  co_return membership_.sort_by_proximity(std::move(hosts));
+  std::vector<HostId> ranked;
+  std::vector<HostId> demoted;
+  for (const HostId& host : membership_.sort_by_proximity(std::move(hosts))) {
+    (demoted_hosts_.contains({key.track.film, host}) ? demoted : ranked).push_back(host);
+  }
+  ranked.insert(ranked.end(), demoted.begin(), demoted.end());
+  co_return ranked;
 }
 
-Task<std::optional<Bytes>> RemuxingSegments::request_segment(HostId host, SegmentKey key, bool is_viewer_waiting,
-                                                             std::stop_token stop) {
+Task<std::optional<Bytes>> RemuxingSegments::request_segment(HostId host, bool is_first_host,
+                                                             UnsavedSegmentRequest request, std::stop_token stop) {
+  const SegmentKey& key = request.key;
   try {
-    const UnsavedSegmentRequest request{key, is_viewer_waiting};
     Bytes segment =
         co_await rpc_.call(host, make_unsaved_segment_method, request, {request_timeout, stop, TrafficClass::bulk});
     if (host != rpc_.get_local_host()) {
@@ -85,6 +92,9 @@ Task<std::optional<Bytes>> RemuxingSegments::request_segment(HostId host, Segmen
     }
     co_return segment;
   } catch (const Error& error) {
+    if (is_first_host) {
+      demoted_hosts_.insert({key.track.film, host});
+    }
     log_debug("unsaved_segment_refused", {{"key", key}, {"host", host}, {"cause", error.to_json()}});
   }
   co_return std::nullopt;

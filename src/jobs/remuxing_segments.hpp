@@ -4,6 +4,7 @@
 #include "cluster/membership.hpp"
 #include "core/expiring_cache.hpp"
 #include "core/expiring_set.hpp"
+#include "jobs/remux_service.hpp"
 #include "net/rpc/rpc.hpp"
 #include "replication/segment_service.hpp"
 #include "source/film_source_manager.hpp"
@@ -40,7 +41,8 @@ class RemuxingSegments final : public SegmentService {
   bool should_request(const SegmentKey& key) const;
   /// Returns the hosts that can make `key`, the best first.
   Task<std::vector<HostId>> list_remux_hosts(SegmentKey key);
-  Task<std::optional<Bytes>> request_segment(HostId host, SegmentKey key, bool is_viewer_waiting, std::stop_token stop);
+  Task<std::optional<Bytes>> request_segment(HostId host, bool is_first_host, UnsavedSegmentRequest request,
+                                             std::stop_token stop);
 
   Rpc& rpc_;
   Membership& membership_;
@@ -48,6 +50,8 @@ class RemuxingSegments final : public SegmentService {
   FilmSourceManager& sources_;
   SegmentService& saved_;
   ExpiringSet<FilmId> refused_films_;
+  /// The hosts that were asked first for a film, and refused or were overtaken. They are asked last for a while.
+  ExpiringSet<std::pair<FilmId, HostId>> demoted_hosts_;
   /// Those of other hosts, for viewers who watch together and for the responses that read a segment twice.
   ExpiringCache<SegmentKey, Bytes> received_segments_;
 };

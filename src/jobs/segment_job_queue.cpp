@@ -125,9 +125,9 @@ Task<OmittedTracks> SegmentJobQueue::run_remux_job(SegmentJob job, std::stop_tok
   co_return finished->execution.get_result().saved.get_result().value();
 }
 
-Task<RenditionBytes> SegmentJobQueue::make_unsaved_segments(SegmentJob job) {
+Task<RenditionBytes> SegmentJobQueue::make_unsaved_segments(SegmentJob job, std::stop_token stop) {
   job.is_saved = false;
-  co_return (co_await join_remux_job(std::move(job), {}))->execution.get_unsaved_outputs();
+  co_return (co_await join_remux_job(std::move(job), std::move(stop)))->execution.get_unsaved_outputs();
 }
 
 Task<std::shared_ptr<SegmentJobQueue::RemuxJob>> SegmentJobQueue::join_remux_job(SegmentJob job, std::stop_token stop) {
@@ -203,6 +203,8 @@ void SegmentJobQueue::schedule_remux_slots() {
       jobs.push_back(&job->execution);
       const SegmentJob& request = job->execution.get_request();
       queued.push_back({request.key, request.priority, is_queued, request.member, choose_remux_slot(job->execution)});
+      const TimePoint affinity_end_time = get_affinity_end_time(queued.back());
+      request_remux_scheduling(affinity_end_time > now ? affinity_end_time : no_deadline);
     }
   }
   std::vector<RemuxSlotSnapshot> slots;

@@ -57,8 +57,9 @@ class SegmentJobQueue {
   /// like StartedJob.
   Task<OmittedTracks> run_remux_job(SegmentJob job, std::stop_token stop);
   /// Makes `job` from the library in the remux pool, and returns its outputs without saving them. Throws like
-  /// StartedJob, or ErrorCode::not_found if the library lacks its source.
-  Task<RenditionBytes> make_unsaved_segments(SegmentJob job);
+  /// StartedJob, or ErrorCode::not_found if the library lacks its source. Calls share a job like those of
+  /// run_remux_job().
+  Task<RenditionBytes> make_unsaved_segments(SegmentJob job, std::stop_token stop);
   std::size_t get_remux_slot_count() const { return remux_slots_.size(); }
   /// Returns the number of the remux pool's unfinished jobs that are not speculative, per slot.
   double get_remux_jobs_per_slot() const;

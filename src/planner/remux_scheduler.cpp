@@ -18,16 +18,16 @@ auto compute_slot_cost(const RemuxSlotSnapshot& slot, const SegmentKey& key) {
   return std::tuple(slot.job.has_value(), slot.last_key != SegmentKey{key.track, key.index - 1}, !has_film_open);
 }
 
-/// A poster, a sheet of thumbnails or a film's fonts can take seconds.
-bool is_making_film_resource(const RemuxSlotSnapshot& slot) {
-  return slot.job && slot.last_key && slot.last_key->index == init_segment_index;
-}
-
 }  // namespace
 
 bool is_remux_urgent(const Priority& priority, TimePoint now) {
   return priority.urgency == Urgency::waiting ||
          (priority.urgency == Urgency::playback && priority.deadline < now + urgent_deadline_distance);
+}
+
+TimePoint get_affinity_end_time(const RemuxWork& work) {
+  return work.slot && work.priority.urgency != Urgency::waiting ? work.priority.deadline + remux_affinity_timeout
+                                                                : TimePoint::min();
 }
 
 std::vector<RemuxAssignment> assign_remux_slots(std::span<const RemuxWork> queued,
@@ -62,11 +62,8 @@ std::vector<RemuxAssignment> assign_remux_slots(std::span<const RemuxWork> queue
       continue;
     }
     const auto get_cost = [&](std::size_t index) { return compute_slot_cost(slots[index], queued[job].key); };
-    const std::optional<std::size_t> preferred = queued[job].slot;
-    const bool waits_for_preferred =
-        preferred && queued[job].priority.urgency != Urgency::waiting && !is_making_film_resource(slots[*preferred]);
-    auto slot = std::ranges::find(available_slots, preferred);
-    if (slot == available_slots.end() && !waits_for_preferred) {
+    auto slot = std::ranges::find(available_slots, queued[job].slot);
+    if (slot == available_slots.end() && now >= get_affinity_end_time(queued[job])) {
       slot = std::ranges::min_element(available_slots, {}, get_cost);
     }
     if (slot != available_slots.end() && (queued[job].has_source || !slots[*slot].job)) {

@@ -13,6 +13,8 @@ namespace playhead {
 
 /// A job keeps its slot for this long while it is blocked, which covers a read from another host's disk.
 inline constexpr Duration remux_blocking_timeout = 25ms;
+/// A job waits this long for its preferred slot, which is about what another worker may need to open the film.
+inline constexpr Duration remux_affinity_timeout = 50ms;
 
 struct RemuxWork {
   SegmentKey key;
@@ -20,8 +22,8 @@ struct RemuxWork {
   /// A job without its source bytes takes only a slot that is free and that no other job needs.
   bool has_source = true;
   AccountId member;
-  /// If set, the job waits for this slot, whose worker can continue from the previous segment. It takes another if a
-  /// viewer waits for it, or if that slot is making a poster, thumbnails or fonts.
+  /// If set, the job prefers this slot, whose worker can continue from the previous segment. Its deadline is then the
+  /// time of its request.
   std::optional<std::size_t> slot;
 };
 
@@ -44,6 +46,9 @@ struct RemuxAssignment {
 
 /// Returns whether a viewer waits for work with `priority`, or reaches it within seconds.
 bool is_remux_urgent(const Priority& priority, TimePoint now);
+
+/// Returns the time from which `work` takes any slot. A viewer who waits does so at once.
+TimePoint get_affinity_end_time(const RemuxWork& work);
 
 /// Returns a slot for each of the `queued` jobs that may begin, by priority. A job on such a slot is to be preempted.
 /// Jobs that are not urgent take at most half of the slots, and none while a viewer waits for one of the host's

@@ -1,5 +1,7 @@
 """`source` of a kept film is made from the library for each request, and saved only if its holders cannot serve it."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 from harness import wait_until
 
 FREE_ENCODER = {"encoder.simulated_cost": "skip"}
@@ -59,7 +61,37 @@ def test_seeks_use_the_worker_that_has_the_film_open(environment, synthetic_film
         viewing.seek(2 * index)
         assert viewing.fetch_segment(index) == synthetic_film.compute_reference("source", index)
     jobs = fleet.list_events("segment_begun", rendition="source")
-    assert len({job["pid"] for job in jobs if job["index"] in indexes}) == 1
+    # On a busy machine, each hedged request can involve a further worker.
+    hedge_count = len(fleet.list_events("unsaved_segment_refused"))
+    assert len({job["pid"] for job in jobs if job["index"] in indexes}) <= 1 + hedge_count
+
+
+def test_edge_leaves_a_slow_holder_which_drops_the_queued_job(environment, synthetic_film):
+    fleet = environment.start_cluster(3, FREE_ENCODER | {"encoder.budget": 1, "encoder.hang_timeout_s": 600})
+    film_id, holders = keep_film(environment, fleet, synthetic_film)
+    edge = next(host for host in fleet.hosts if host not in holders)
+    viewing = open_viewing_at(edge, film_id)
+    viewing.fetch_segment(1)
+    slow = min(holders, key=lambda host: -len(host.list_events("segment_remuxed", index=1)))
+    workers = [child for child in slow.list_children() if child.cmdline()[1] == "remux"]
+    for worker in workers:
+        worker.suspend()
+
+    # One request more than the slow holder has workers.
+    indexes = [10 * (number + 1) for number in range(len(workers) + 1)]
+    with ThreadPoolExecutor(len(indexes)) as pool:
+        list(pool.map(viewing.fetch_segment, indexes))
+    # On a busy machine, the edge may still send some of these to the slow holder second.
+    later_indexes = {2, 4, 5, 6}
+    for index in later_indexes:
+        viewing.fetch_segment(index)
+    refusals = edge.list_events("unsaved_segment_refused", host=slow.address)
+    assert later_indexes - {event["key"]["index"] for event in refusals}
+
+    for worker in workers:
+        worker.resume()
+    open_viewing_at(slow, film_id).fetch_segment(3)
+    assert {event["index"] for event in slow.list_events("segment_begun")}.intersection(indexes) < set(indexes)
 
 
 def test_film_that_exceeds_its_share_of_the_holders_links_is_saved(environment, synthetic_film):

@@ -314,7 +314,9 @@ bool PlainLinkAdapter::is_in_sought_interval(const SegmentRequest& request) {
   if (request.key.track.rendition != source_rendition) {
     return since_seek && since_seek->begin == point;
   }
-  const bool continues = since_seek && since_seek->begin <= index && index <= since_seek->end;
+  // A request for an earlier keyframe interval is a seek too.
+  const bool continues = since_seek && index <= since_seek->end &&
+                         point >= request.film->info.timeline.find_preceding_seek_point(since_seek->end - 1);
   const SegmentIndex sought = continues ? since_seek->begin : point;
   read_ranges_.insert(request.id.key, {sought, index + 1}, 1);
   return sought == point;

@@ -52,12 +52,15 @@ TEST(RemuxSchedulerTest, JobPrefersTheSlotOfItsPredecessorAndThenOneWithItsFilm)
               ElementsAre(RemuxAssignment{0, 2}, RemuxAssignment{1, 1}));
 }
 
-TEST(RemuxSchedulerTest, UnsavedSegmentWaitsForItsSlotUnlessThatMakesThumbnails) {
-  const std::vector<RemuxWork> queued{{.key = make_key(5), .priority = {Urgency::playback, now}, .slot = 0}};
-  EXPECT_THAT(assign(queued, {{make_key(90), waiting}, {}}), IsEmpty());
-  const SegmentKey sheet{{FilmId("other"), ProfileId("profile"), RenditionId("thumbnails-0")}, init_segment_index};
-  EXPECT_THAT(assign(queued, {{sheet, Priority{Urgency::speculative, no_deadline}}, {}}),
+TEST(RemuxSchedulerTest, UnsavedSegmentWaitsForItsSlotOnlyUntilTheAffinityTimeout) {
+  const std::vector<RemuxSlotSnapshot> slots{{make_key(90), waiting}, {}};
+  const auto make_work = [](Priority priority) {
+    return RemuxWork{.key = make_key(5), .priority = priority, .slot = 0};
+  };
+  EXPECT_THAT(assign({make_work({Urgency::playback, now})}, slots), IsEmpty());
+  EXPECT_THAT(assign({make_work({Urgency::playback, now - remux_affinity_timeout})}, slots),
               ElementsAre(RemuxAssignment{0, 1}));
+  EXPECT_THAT(assign({make_work(waiting)}, slots), ElementsAre(RemuxAssignment{0, 1}));
 }
 
 TEST(RemuxSchedulerTest, OwnerKeepsUrgentSegmentsUntilItsPoolIsTheBottleneck) {
