@@ -1,6 +1,7 @@
 """`playhead backup` and `playhead restore`."""
 
 import hashlib
+import math
 import os
 import shutil
 import subprocess
@@ -226,6 +227,17 @@ def test_an_interrupted_backup_leaves_the_previous_one_intact(environment, host,
     assert "30.0 MB copied" in get_output(run_on_host(host, "backup", backup))
     assert not list((backup / "partial").iterdir())
     assert get_output(run_on_host(other_host, "restore", backup)).startswith("2 films are kept")
+
+
+def test_a_film_that_is_removed_during_a_backup_is_no_failure(environment, host, tmp_path):
+    film_id = add_file(host, make_synthetic_film(tmp_path / "Large.mkv", size_bytes=80_000_000).path)
+    with closing(MeteredRelay(host.address, 1_000_000)) as relay:
+        arguments = ["backup", tmp_path / "backup"]
+        command = environment.start_process(make_command(host, relay.url, tmp_path / "backup.log", *arguments))
+        wait_until(relay.is_paused, "a part of the backup")
+        get_output(run_on_host(host, "remove", film_id))
+        relay.byte_limit = math.inf
+        assert command.wait_for_exit() == 0 and "removed meanwhile" in command.read_log()
 
 
 def test_a_damaged_file_is_not_restored_and_is_copied_again(environment, host, film, tmp_path):

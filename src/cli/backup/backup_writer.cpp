@@ -78,7 +78,12 @@ class BackupWriter {
       if (dynamic_cast<const FleetError*>(&error) != nullptr) {
         client_.check_server();
       }
-      report_failure(fmt::format("{} ({}) is not backed up: {}", record.title, record.id, error.what()));
+      if (error.get_code() == ErrorCode::not_found &&
+          error.what() == std::string(make_missing_film_error(record.id).what())) {
+        reporter_.print_message(fmt::format("skipped {} ({}): it has been removed meanwhile", record.title, record.id));
+      } else {
+        report_failure(fmt::format("{} ({}) is not backed up: {}", record.title, record.id, error.what()));
+      }
     } catch (const std::system_error& error) {
       report_failure(fmt::format("{} ({}) cannot be written below {}: {}", record.title, record.id,
                                  directory_.get_path("films").string(), error.what()));
