@@ -94,10 +94,14 @@ export async function prefetchFilm(
  */
 export function closeViewing(baseUrls: string[]): void {
   if (baseUrls.length > 0) {
-    const isAnswered = fetch(baseUrls[0], { method: "DELETE", keepalive: true }).then(
-      ({ status }) => status < 500,
-      () => false,
-    );
+    const sendRequest = (keepalive: boolean): Promise<Response> => fetch(baseUrls[0], { method: "DELETE", keepalive });
+    // Chromium 79 rejects a DELETE with keepalive.
+    const isAnswered = sendRequest(true)
+      .catch(() => sendRequest(false))
+      .then(
+        ({ status }) => status < 500,
+        () => false,
+      );
     void Promise.race([isAnswered, sleepFor(CLOSE_TIMEOUT_MS)]).then(
       (result) => result === true || closeViewing(baseUrls.slice(1)),
     );
