@@ -35,7 +35,7 @@ std::string encode_fields(const Fields& fields) {
   return text;
 }
 
-Fields decode_fields(std::string_view text) {
+Fields decode_fields(std::string_view text, std::size_t prefix_size) {
   Fields fields;
   while (!text.empty()) {
     std::string_view line = take_until(text, '\n');
@@ -46,7 +46,7 @@ Fields decode_fields(std::string_view text) {
         error != std::errc() || end != digits.end()) {
       throw Error(ErrorCode::bad_request, fmt::format("the timestamp '{:.100}' is no integer", digits));
     }
-    fields.emplace_hint(fields.end(), key, Register<std::string>{written_at, std::string(line)});
+    fields.emplace_hint(fields.end(), key.substr(prefix_size), Register<std::string>{written_at, std::string(line)});
   }
   return fields;
 }

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "cluster/call_group.hpp"
 #include "members/member_hosts.hpp"
 
 namespace playhead {
@@ -28,27 +29,21 @@ Task<std::map<HostId, Reply>> call_hosts(
     EventLoop& loop, HostDirectory& hosts, std::vector<HostId> targets, RpcMethod<Request, Reply> method,
     Request request, RpcCallOptions options,
     std::type_identity_t<std::function<bool(const std::map<HostId, Reply>&)>> is_sufficient = {}) {
-  struct Progress {
-    Condition changed;
-    std::size_t pending_count = 0;
-    std::map<HostId, Reply> replies;
-  };
-  const auto progress = std::make_shared<Progress>(Condition(loop), targets.size());
-  const auto record_reply = [](std::shared_ptr<Progress> state, HostId host,
-                               Task<std::optional<Reply>> call) -> Task<> {
-    if (std::optional<Reply> reply = co_await std::move(call)) {
-      state->replies.emplace(host, *std::move(reply));
-    }
-    --state->pending_count;
-    state->changed.notify_all();
-  };
+  const CallGroup<std::optional<Reply>> calls(loop);
   for (const HostId& host : targets) {
-    loop.spawn(record_reply(progress, host, hosts.try_call(host, method, request, options)));
+    calls.add_call(host, hosts.try_call(host, method, request, options));
   }
-  while (progress->pending_count > 0 && !(is_sufficient && is_sufficient(progress->replies))) {
-    co_await progress->changed.wait();
-  }
-  co_return progress->replies;
+  const auto list_replies = [&calls] {
+    std::map<HostId, Reply> replies;
+    for (const auto& [host, reply] : calls.get_replies()) {
+      if (reply) {
+        replies.emplace(host, *reply);
+      }
+    }
+    return replies;
+  };
+  co_await calls.wait_until([&] { return is_sufficient && is_sufficient(list_replies()); });
+  co_return list_replies();
 }
 
 bool has_established_copy(const std::map<HostId, WithPayload<bool>>& replies) {
@@ -155,17 +150,13 @@ Task<Fields> MemberStore::read_fields(FieldQuery query) {
   co_return co_await run_blocking(loop_, [&] {
     Fields joined;
     for (const std::string_view text : texts) {
-      Fields fields = decode_fields(text);
-      joined.merge(fields);
+      Fields fields = decode_fields(text, query.prefix.size());
+      if (joined.empty()) {
+        joined.swap(fields);
+      }
       join_maps(joined, fields);
     }
-    Fields named;
-    while (!joined.empty()) {
-      auto field = joined.extract(joined.begin());
-      field.key().erase(0, query.prefix.size());
-      named.insert(named.end(), std::move(field));
-    }
-    return named;
+    return joined;
   });
 }
 

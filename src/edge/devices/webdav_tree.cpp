@@ -12,6 +12,8 @@ using Title = TitleIndex::Title;
 
 constexpr std::string_view link_extension = ".strm";
 constexpr std::size_t recent_title_count = 100;
+/// Of one entry in a reply to PROPFIND.
+constexpr std::size_t typical_response_size = 400;
 /// The segments "d" and the device's secret.
 constexpr std::size_t root_depth = 2;
 
@@ -38,22 +40,25 @@ std::string make_entry_url(const std::string& directory_url, const Title& entry)
                      entry.is_series ? "/" : link_extension);
 }
 
-std::string make_plain_link_file(const DeviceRequest& request, const Film& film) {
-  return request.make_play_url(film.id, request.device.rendition) + "\n";
+std::string make_plain_link_file(const DeviceRequest& request, const FilmId& film) {
+  return request.make_play_url(film, request.device.rendition) + "\n";
 }
 
 /// `href` is percent-encoded, and no other property has a user's text, so nothing needs escaping. A directory has no
-/// time, or Kodi would skip it in a scan while that is unchanged.
-void append_properties(std::string& xml, const DeviceRequest& request, const std::string& href, const Film* film) {
-  const auto output = std::back_inserter(xml);
-  fmt::format_to(output, "<D:response><D:href>{}</D:href><D:propstat><D:prop>", href);
+/// time, or Kodi would skip it in a scan while that is unchanged. `link_size` is that of a link file without its film's
+/// id.
+void append_properties(std::string& xml, const std::string& href, const Film* film, std::size_t link_size) {
+  xml.append("<D:response><D:href>").append(href).append("</D:href><D:propstat><D:prop>");
   if (film == nullptr) {
     xml += "<D:resourcetype><D:collection/></D:resourcetype>";
   } else {
-    fmt::format_to(output,
-                   "<D:resourcetype/><D:getcontentlength>{}</D:getcontentlength>"
-                   "<D:getlastmodified>{:%a, %d %b %Y %T} GMT</D:getlastmodified>",
-                   make_plain_link_file(request, *film).size(), fmt::gmtime(film->added_at / 1000));
+    const std::tm time = fmt::gmtime(film->added_at / 1000);
+    std::array<char, sizeof("Thu, 01 Jan 1970 00:00:00 GMT")> date{};
+    xml.append("<D:resourcetype/><D:getcontentlength>")
+        .append(std::to_string(link_size + film->id.value.size()))
+        .append("</D:getcontentlength><D:getlastmodified>")
+        .append(date.data(), std::strftime(date.data(), date.size(), "%a, %d %b %Y %T GMT", &time))
+        .append("</D:getlastmodified>");
   }
   xml += "</D:prop><D:status>HTTP/1.1 200 OK</D:status></D:propstat></D:response>\n";
 }
@@ -80,12 +85,14 @@ Task<HttpResponse> WebDavTree::list_properties(const DeviceRequest& request) {
   const Node node = co_await find_node(request, *index);
   const std::string href = parse_url(make_node_url(request)).target;
   std::string xml = R"(<?xml version="1.0" encoding="UTF-8"?><D:multistatus xmlns:D="DAV:">)";
-  append_properties(xml, request, node.film != nullptr ? href : href + "/", node.film);
+  const std::size_t link_size = make_plain_link_file(request, FilmId()).size();
+  append_properties(xml, node.film != nullptr ? href : href + "/", node.film, link_size);
   if (depth != "0") {
     co_await browser_.run_listing([&] {
+      xml.reserve(node.entries.size() * typical_response_size);
       for (const Title* entry : node.entries) {
-        append_properties(xml, request, make_entry_url(href, *entry),
-                          entry->is_series ? nullptr : static_cast<const Film*>(entry));
+        append_properties(xml, make_entry_url(href, *entry),
+                          entry->is_series ? nullptr : static_cast<const Film*>(entry), link_size);
       }
     });
   }
@@ -152,7 +159,7 @@ Task<WebDavTree::Node> WebDavTree::find_node(const DeviceRequest& request, const
 Task<HttpResponse> WebDavTree::get_link_file(const DeviceRequest& request, const Film& film) {
   const PlayerTraits player = identify_player(request.api.http);
   if (!player.reads_start_from_link_file && !player.is_mpv) {
-    co_return HttpResponse{200, {{"Content-Type", "text/plain"}}, Bytes(make_plain_link_file(request, film))};
+    co_return HttpResponse{200, {{"Content-Type", "text/plain"}}, Bytes(make_plain_link_file(request, film.id))};
   }
   const std::optional<MemberProgress> progress = co_await browser_.try_read_progress(request.api.claims);
   const auto record = catalogue_.find_film(film.id);

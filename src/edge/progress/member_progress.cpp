@@ -79,15 +79,16 @@ bool MemberProgress::is_watched(const FilmId& film) const {
 }
 
 std::vector<FilmId> MemberProgress::list_played_films() const {
-  std::multimap<Timestamp, FilmId, std::greater<>> by_time;
+  std::vector<std::pair<Timestamp, std::string_view>> by_time;
   for (auto field = fields_->lower_bound(std::string(position_prefix));
        field != fields_->end() && field->first.starts_with(position_prefix); ++field) {
-    by_time.emplace(field->second.written_at, field->first.substr(position_prefix.size()));
+    by_time.emplace_back(-field->second.written_at, std::string_view(field->first).substr(position_prefix.size()));
   }
+  std::ranges::sort(by_time);
   std::vector<FilmId> films;
   films.reserve(by_time.size());
-  for (auto& [time, film] : by_time) {
-    films.push_back(std::move(film));
+  for (const auto& [time, film] : by_time) {
+    films.emplace_back(std::string(film));
   }
   return films;
 }
