@@ -197,7 +197,10 @@ Task<HttpResponse> AccessControl::handle_viewing_request(const Handler& handler,
   }
   co_await revocations_.wait_until_current();
   record_address(id, request.http);
-  co_return co_await handle_while_permitted([this, id] { require_viewing_access(id); }, handler, request);
+  // The check is copied several times for each request.
+  const auto shared_id = std::make_shared<const ViewingId>(id);
+  co_return co_await handle_while_permitted([this, shared_id] { require_viewing_access(*shared_id); }, handler,
+                                            request);
 }
 
 Task<HttpResponse> AccessControl::handle_while_permitted(AccessCheck require_access, const Handler& handler,
