@@ -93,3 +93,13 @@ why. The suspects are the prebuffer, which now applies to small pieces too, and 
 
 Two runs of `seek-typical` at a time on a disk with 24 GB free each downloaded 5.5 GB, and from 230 s on their hosts evicted thousands of segments, which the checker reports as lost.
 Two of those seeds had no violation with ample space. [The cause](bugs/k3-full-disk-in-benchmark.md) was the disk.
+
+## Refusals in a saturated swarm
+
+The unsaved films of `evening-release` for 40 hosts, seed 62003, with divisors 16 and 4, had a cold p99 of 24 s in 137 waits. Two films had all the long ones.
+
+- Six viewers shared a swarm of six times the bit rate. The host downloaded 5.1 to 6.1 times it throughout, and estimated 5.4 to 6.8, so the refusals were right.
+- Three viewers had a swarm of 16 peers and nominally seven times the bit rate, which delivered 3.2. I suspected the estimate, and then the window for delayed peers.
+  Without churn, or with a tracker that answers every 5 s, it delivered seven; without delayed or bursty peers, no more than before. A peer with a large share had been replaced
+  between indexing and the open, while `bench` keeps the host out of the swarm. Simulated peers have no PEX, so the tracker's 300 s hid its successor. Among
+  the 63 peers of the unscaled film, one matters less.

@@ -99,3 +99,38 @@ The new arm serves about 40% more segments with 7% less CPU. Its mean of 0.2497 
 Its warm p99 is further above the bare transfer in all three pairs. In 9401 the clients' tunnels were slow for 11 s; in the other two
 the warm p99 is about the old arm's and the bare transfer is faster. We have not separated the effect of the smaller segments from
 that of the missing prefetch. Before these changes, seed 4103 had a cold p99 of 1.67 s and 0.268 core, against 2.36 s and 0.282 for 0.2.0.
+
+## Scaled hosts
+
+`short-loss` is the first 115 s of `evening-loss`, with the loss at 75 s. On 250 scaled hosts, fd916d25 took a third more CPU time than 61b6f20, and 132 MB against 82.
+These runs have 16 hosts and a byte divisor of 64, on four cores of a Xeon at a load of 80 to 170; one run a row, same seed. Equal builds differed by 7%.
+
+| Build | Proxy, cores | Mean peak RSS, MB |
+|---|---|---|
+| fd916d25 | 0.067 | 119 |
+| With tcmalloc and threads on demand | 0.062, 0.061 | 90 |
+| Kept films that are whole, so that `source` is made on request; the first three changes below | 0.035 | 87 |
+| Caches that expire | 0.038 | 79 |
+
+The third row's changes were not timed apart, so these are their shares of a profile with call graphs:
+
+| Cost | Before | After | Change |
+|---|---|---|---|
+| The scrub | About 9% | Under 1% | Its 2 MB/s were not scaled, so it read 150 files a second, more than the viewers did. A host of full size reads three. 61b6f20 counted each file as 256 KiB, which hid that. |
+| A segment's path | 3.6% | Under 1% | It was parsed into components six times for each read |
+| `EventLoop::suspend` and its resumption | About 8% | 4% | No Asio timer, and callbacks that `std::function` stores without an allocation |
+| `plan_prefetch` | 5% | 0 | The simulator's fault: its kept films were not whole |
+
+What remains is flat: TLS 9%, parsing frames 5%, `epoll_wait` 5%, and sending 7%.
+
+The heap was 45 MB on 48 hosts: 22 of source chunks, 10 of segments, 4 of media indexes and 3 of TLS sessions. The caches had only size limits, 150 MB together, and
+filled with entries that nobody read again. Entries now expire, which halved the first two. Another 34 MB of the RSS are code, which the hosts of a machine share.
+
+| Tried, on 10 hosts at the same time | Cores | RSS, MB | Verdict |
+|---|---|---|---|
+| Nothing | 0.033 | 80.5 | |
+| tcmalloc's thread caches limited to 2 MB | 0.035 | 77.9 | Dropped |
+| The same, and a release rate of 10 | 0.035 | 76.4 | Dropped |
+| Linking with `--icf=safe --gc-sections` | | 0.9 less code | Dropped |
+
+Not caching local chunks would save about 10 MB in a scaled run, where a chunk of 1 MiB serves a viewer for minutes. At full size it would read each chunk more than twice.

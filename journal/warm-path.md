@@ -91,3 +91,9 @@ those pages, so the buffer could never be reused safely. It was not built.
 
 On idle EPYC cores, in three alternating runs of `bench/serve_throughput.py --duration-s 3 --repeats 2`, 600 segments were served at 44, 49 and 47% of nginx's rate, against
 29, 34 and 33% at fd916d25. That misses half. 30 segments went from 64-76% to 76-79%, and the peak RSS from 147-166 MB to 135.
+
+## After the changes to the loop
+
+With [the cheaper suspension and path](proxy-cpu.md#scaled-hosts), and a read that spawns no task, the flat part fell from 35 to 26% of the profile. `sendmsg` has 37%,
+`pread` 23% and the checksum 6%. A buffer aligned to the page made `pread` no faster on a Xeon (89 to 117 µs for 0.7 MB, against 93 to 107), and nor did one that
+stays in the processor's cache: the copy is bound by reading the page cache.
