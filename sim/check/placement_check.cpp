@@ -191,7 +191,7 @@ class PlacementCheck : public Observer {
       } else if (event.name == "job_failed") {
         // A slow disk fails a job after its segment has been encoded.
         if (context.faults.is_host_touched(event.get_host(), {event.time, 0})) {
-          runs_.set_repeatable(event.get_segment(), true);
+          runs_.record_failed_job(event);
         }
       } else {
         observe_end(event, context);

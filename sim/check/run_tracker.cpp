@@ -93,7 +93,8 @@ std::string_view RunTracker::judge_begin(const Event& begin) const {
   if (run.track != key.track || !latest_begin || !is_assigned(run, key.index, begin.time, true)) {
     return "an encoder began a segment outside every logged run";
   }
-  const bool is_moving = run.move && run.move->permits(begin);
+  const bool has_failed = failure_times_.contains(key) && begin.time <= failure_times_.at(key) + assignment_delay_s;
+  const bool is_moving = run.move && (run.move->permits(begin) || has_failed);
   const bool was_dispatched =
       run.idle_dispatch_time && run.last_begin_time < *run.idle_dispatch_time + assignment_delay_s;
   if (run.host && run.host != begin.get_host() && !run.was_moved && !was_dispatched && !is_moving) {

@@ -32,6 +32,12 @@ class RunTracker {
     is_repeatable ? repeatable_segments_.insert(key) : repeatable_segments_.erase(key);
   }
 
+  /// The job's host may repeat it while the run is moving to another, which repeats it too.
+  void record_failed_job(const Event& failure) {
+    set_repeatable(failure.get_segment(), true);
+    failure_times_[failure.get_segment()] = failure.time;
+  }
+
   /// Returns why `begin` does not carry out its run, or an empty string if it does.
   std::string_view judge_begin(const Event& begin) const;
   /// Returns the host that began the run's latest segment.
@@ -86,6 +92,7 @@ class RunTracker {
   std::map<std::string, Run> runs_;
   SegmentKeySet started_segments_;
   SegmentKeySet repeatable_segments_;
+  std::map<SegmentKey, double> failure_times_;
 };
 
 }  // namespace playhead::sim

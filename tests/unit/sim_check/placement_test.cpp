@@ -459,6 +459,7 @@ TEST_F(FaultScopeTest, FormerHostGoesOnUntilItMustKnowOfAMove) {
   add_event(19.6, "job_failed", {{"host_index", 1}, {"index", 100}});
   add_placement(19.7,
                 {{"cause", "fault"}, {"action", "moved"}, {"run_id", "b"}, {"first_index", 100}, {"end_index", 200}});
+  encode_segment(19.75, 100, {{"run_id", "b"}, {"host_index", 1}, {"pid", 101}});
   encode_segment(19.8, 100, {{"run_id", "b"}, {"host_index", 3}});
   encode_segment(19.9, 101, {{"run_id", "b"}, {"host_index", 1}});
   encode_segment(20.4, 101, {{"run_id", "b"}, {"host_index", 3}});
