@@ -31,19 +31,51 @@ state at most 12 times in 15 minutes.
 
 ### A host that cannot finish a comparison
 
-Among 99 hosts, one with 5% of the CPU time has more work than time, and gets to a reply only after seconds. Its comparisons timed out after 3 s, so it reported itself after 117 s, or on
-a busy machine never, while its peers changed their suspicion of it 3,000 times. Comparing with the peers' last known latencies would eject hosts in a general overload. In a trial that is not
-merged yet, the calls overlap and have 30 s, and a late reply counts for the CPU and the disk. Among 24 hosts, those that ran for 5, 2 and 1% of the time reported after 8, 18 and 26 s (one run). The last two left
-changes of placement that came over 30 s after the fault, which the checker counts as violations. The one run of 99 hosts with this change overloaded its machine, and neither slow CPU was reported.
+Among 99 hosts, one with 5% of the CPU time had more work than time, and got to a reply only after seconds. Its comparisons timed out after 3 s, so it reported itself after 117 s, or on
+a busy machine never, while its peers changed their suspicion of it 3,000 times. Comparing with the peers' last known latencies would eject hosts in a general overload. There were two causes:
 
-Commit 048171fb lets a comparison take 30 s, so that a host with 5% of its CPU time still gets samples. It worked on 24 hosts, and is reverted
-until it has run on 99: with it, one of 30 runs of the site tests had a starved viewer at a load average of 190, and without it none of 30 at 120 to 140.
+- **The comparisons ran one at a time, with a short timeout.** They now overlap and have 30 s. Each takes its CPU and disk samples when it starts, so replies that arrive together after a partition
+  do not count one slow fsync eight times. With only this change, hosts among 24 that ran for 5, 2 and 1% of the time reported after 8, 18 and 26 s (one run).
+- **Its calls queued in their channels,** which sent [one frame in each pass of the loop](load-shedding.md#calls-starved-behind-http).
+
+The review found a third fault: the delay that is subtracted from a call's latency left out the thread's own CPU time. So a host that was merely busy, such as a premiere's owner, could blame its network. The whole
+delay now counts, and a loop that is over 20 ms late gives no sample of the network.
 
 ## Hedging
 
 Detection takes six comparisons. Until then a slow disk would delay every new segment, since none is served before it is durable. Serving it earlier would break P2, so after
 250 ms a replica host is asked to save it from memory, and the first durable copy counts. The replica would have copied it anyway, so an overload
-gets no extra traffic. Duplicating a late encoding job was not built: it costs a slot just when slots are short, and a slow host loses its runs within seconds.
+gets no extra traffic.
+
+### A late encode
+
+A host at 5% of its speed takes 10 to 20 s for a segment, and one whose CPU is slow without making it wait is never detected.
+
+| Option | Verdict |
+|---|---|
+| A one-off job on a second host; the run stays | The next segment is late too, and is hedged again |
+| Two hosts until one wins, which keeps the run | Two logged moves for a needless hedge, and two hosts that both encode ahead |
+| Move the run, and let the old host finish as for any cancelled run | Built first. A cancelled job gets only spare capacity and 2 s. In a restart of 30 hosts, one that would have ended after 1.3 s was paused, and the wait took 2.3 s |
+| **Move the run, and leave the old host that one segment at its priority** | A needless hedge costs one segment's CPU time and an encoder's start |
+
+The delay was first 1.5 times the expected time. Two tests of split runs, whose encoder start is costly, then hedged a punctual segment and stalled at the next, so it is now twice. The time counts from when the job has
+a host, its source and a waiting viewer. Only a host with spare cores, no queue and three quarters of its CPU takes a hedge, so an overload gets none. In virtual time, with the owner's encoder at 5%, the wait is under 2.5 s.
+
+A hedge comes up to seconds after the statement that began the wait, so both checkers needed a rule for it, as for throttled runs.
+
+### What the system test found under load
+
+`test_sites.py` ran ten times at once on six cores, at a load average of 120 to 200. All but the last failure were errors of the checker:
+
+| Failure | Cause |
+|---|---|
+| "went back", 4 times | A slow disk fails a job after its segment was encoded, and the next host, or both, repeat it |
+| "went back"; "moved to another host" | A run's former host had begun, or still began, the next segment. Both hosts may now go forward for 3 s after a move |
+| `starved` | The later copy of a hedged segment counted as the time at which it was ready |
+| `over_budget` | The pid of a restarted host was reused by a host of another fleet |
+| `starved` for 2.16 s, once in 108 runs | The open alone took 0.8 s, and each further step 0.2 to 0.7 s, for lack of CPU time. Nothing was changed for it |
+
+The test starts its workers in advance, as a host does by default. A start on demand takes 0.2 s, and over 1 s at such a load.
 
 ## In the simulator
 
