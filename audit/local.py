@@ -8,8 +8,11 @@ import sys
 import time
 from contextlib import ExitStack
 from pathlib import Path
+from urllib.parse import urlsplit
 
-from audit.schedule import SITE_COUNT
+from audit.records import Recorder
+from audit.schedule import SITE_COUNT, parse_phases
+from audit.services.partitions import enter_private_network, inject_partitions, make_group_prefix
 from audit.services.processes import find_free_address, start_process
 
 SETUP_DURATION_S = 10
@@ -36,6 +39,7 @@ def add_local_command(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--host-count", type=int, default=6)
     parser.add_argument("--quota-bytes", type=int, default=400_000_000, help="of each host")
+    parser.add_argument("--partition-interval-s", type=float, help="the mean time between partitions; needs root")
     parser.add_argument("--host-options", type=shlex.split, default=[], help="of `host`")
     parser.add_argument("--client-options", type=shlex.split, default=["--viewers", "10"], help="of `client`")
     parser.add_argument("--services-options", type=shlex.split, default=[], help="of `services`")
@@ -48,6 +52,8 @@ def make_command(*arguments: object) -> list[str]:
 def run_locally(arguments: argparse.Namespace) -> None:
     directory, films = arguments.directory.absolute(), arguments.film_dir.absolute()
     directory.mkdir(parents=True)
+    if arguments.partition_interval_s:
+        enter_private_network()
     record_run(arguments, directory, films)
     options = ["--film-dir", films, "--reference-cache", films / "references", "--bin-dirs", arguments.bin_dir]
     options += filter(None, [arguments.earlier_bin_dir])
@@ -64,7 +70,8 @@ def record_run(arguments: argparse.Namespace, directory: Path, films: Path) -> N
     os.environ["PLAYHEAD_TOKEN"] = token.strip()
     config_path.write_text(HOST_CONFIG.format(swarm_address=SWARM_ADDRESS, **vars(arguments)))
     etcd_url, addresses = f"http://{find_free_address()}", [find_free_address() for _ in range(arguments.host_count)]
-    run = ["--start-time", time.time() + SETUP_DURATION_S, "--phases", arguments.phases, "--seed", arguments.seed]
+    start_time = time.time() + SETUP_DURATION_S
+    run = ["--start-time", start_time, "--phases", arguments.phases, "--seed", arguments.seed]
     run += ["--max-streams", 4 * arguments.host_count + 2]
     names = ["synthetic.mkv", "release.mkv"] if arguments.encoder == "simulated" else ["release.mkv", "second.mp4"]
     with ExitStack() as stack:
@@ -91,15 +98,23 @@ def record_run(arguments: argparse.Namespace, directory: Path, films: Path) -> N
             if arguments.earlier_bin_dir:
                 earlier_command = shlex.join(map(str, [arguments.earlier_bin_dir / "playhead", *serve]))
                 options += ["--earlier-command", earlier_command, "--upgrade-offset", index / len(addresses)]
-            command = make_command("host", *run, *options, "--", program, *serve)
+            command = make_group_prefix(index) if arguments.partition_interval_s else []
+            command += make_command("host", *run, *options, "--", program, *serve)
             supervisors.append(start_process(stack, command, directory / f"{address}.log"))
         options = ["--hosts", *addresses, "--services-dir", directory / "services", "--bin-dir", arguments.bin_dir]
         options += ["--secret-file", secret_path, "--uploaded-film", films / "trashed-early" / "film.mkv"]
         options += ["--output-dir", directory / "client", *arguments.client_options]
-        subprocess.check_call(make_command("client", *run, *options))
+        client = start_process(stack, make_command("client", *run, *options), directory / "client.log")
+        for phase in parse_phases(arguments.phases, start_time):
+            if phase.name == "faults" and arguments.partition_interval_s:
+                recorder, etcd_address = Recorder(directory / "network"), urlsplit(etcd_url).netloc
+                inject_partitions(
+                    recorder, addresses, etcd_address, phase, arguments.partition_interval_s, arguments.seed
+                )
+        client.wait()
         for supervisor in supervisors:
             supervisor.terminate()
-        if any(exit_codes := [supervisor.wait() for supervisor in supervisors]):
+        if any(exit_codes := [process.wait() for process in (client, *supervisors)]):
             raise ChildProcessError(
-                f"the hosts' supervisors have exited with {exit_codes}; see their logs in {directory}"
+                f"the client and the supervisors have exited with {exit_codes}; see their logs in {directory}"
             )

@@ -53,8 +53,10 @@ def is_enforceable(history: History, revocation: Json, request: Json, credential
     if revocation["status"] not in (200, 202) or credential["issue_end"] > revocation["start"]:
         return False
     known_at = revocation["time"]
+    # Only the side of a partition that has accepted a revocation without etcd (202) knows it.
+    hosts = [request["host"], revocation["host"]] if revocation["status"] == 202 else [request["host"]]
     for fault in sorted(history.list_faults(known_at, request["time"]), key=lambda fault: float(fault["start"])):
-        is_cut_off = fault["kind"] == "partition" and touches_any_host(fault, [request["host"]])
+        is_cut_off = fault["kind"] == "partition" and touches_any_host(fault, hosts)
         if is_cut_off and fault["start"] <= known_at + REVOCATION_DELAY_S:
             known_at = max(known_at, fault["time"])
     return bool(request["time"] > known_at + REVOCATION_DELAY_S)

@@ -9,7 +9,7 @@ from audit.client.film import ROUNDING_ERROR_S
 from audit.records import CHUNK_PROFILE, ORIGINAL_FILE, Json, SpanKey, StoredFile, get_segment_key
 
 # Objects that are stored like segments, but have no reference.
-NON_SEGMENT_RENDITIONS = ("index", "poster", "thumbnails")
+NON_SEGMENT_RENDITIONS = ("index", "poster", "thumbnails-")
 
 
 def list_served_requests(history: History) -> list[Json]:
@@ -30,7 +30,7 @@ def list_stored_segments(history: History) -> set[tuple[str, StoredFile]]:
         for inventory in history.list_records("inventory")
         for file in list_inventory_files(inventory)
         if file.profile != CHUNK_PROFILE
-        and file.rendition not in NON_SEGMENT_RENDITIONS
+        and not file.rendition.startswith(NON_SEGMENT_RENDITIONS)
         and file.digest not in damaged_digests
     }
 

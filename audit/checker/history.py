@@ -110,7 +110,8 @@ def add_slowness_changes(history: History) -> None:
 def load_history(directory: Path) -> History:
     history = History()
     for path in sorted(directory.rglob(RECORDS_FILE_NAME)):
-        records = read_records(path)
+        if not (records := read_records(path)):
+            continue
         if (version := records[0].get("version", FORMAT_VERSION)) != FORMAT_VERSION:
             raise ValueError(f"{path} has version {version}, expected {FORMAT_VERSION}")
         if records[0]["type"] == "host":

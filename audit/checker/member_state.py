@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from itertools import combinations
 
 from audit.checker.durability import DISK_REPLACEMENTS
+from audit.checker.fault_scope import touches_any_host
 from audit.checker.history import History, Violation
 from audit.host.faults import OUTAGE_FAULTS
 from audit.records import Json
@@ -29,7 +30,9 @@ def may_be_lost(history: History, write_time: float, read: Json) -> bool:
         if fault["time"] + (REPAIR_S if is_loss else RECONNECTION_S) < read["start"]:
             continue
         if fault["kind"] == "partition":
-            return True
+            if touches_any_host(fault, [read["host"]]):
+                return True
+            absent_sites |= {sites[host] for host in fault["hosts"]}
         if fault["kind"] in (*OUTAGE_FAULTS, "slow_cpu", "power_loss"):
             absent_sites.add(sites[fault["host"]])
     return len(absent_sites) > 1 or any(

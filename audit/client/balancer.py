@@ -35,7 +35,7 @@ class LinkBalancer:
         self._film = film
         self._opening = opening
         self._player = player
-        self._host_url = f"http://{opening['host']}"
+        self._host_url = f"http://{urlsplit(opening['reply']['base_urls'][0]).netloc}"
         self.labels = {"viewer": opening["reply"]["viewer_key"], "profile": get_profile(opening), "film": film.id}
         self.playlist_path = remove_host(opening["reply"]["playlist_url"])
         self.base_path: str = urlsplit(opening["reply"]["base_urls"][0]).path

@@ -39,6 +39,11 @@ def make_disk_losses(*times):
     return [make_fault(time, kind="empty_disk", host=host) for time, host in zip(times, "bc")]
 
 
+def make_removal_in_minority(status):
+    partition = make_fault(110, start=99, kind="partition", hosts=["b"])
+    return [REMOVAL | {"host": "b", "status": status}, partition, make_request(106, **DEVICE)]
+
+
 def make_pairing_step(time, kind="approve_code", **fields):
     return make_request(time, kind=kind, code="BDWP-HQPK", code_start=99, **fields)
 
@@ -87,10 +92,12 @@ def make_upload(hosts="ab", second_output="film", failure=None):
         ),
         ("confirmed_position_lost", make_stale_read(make_fault(190.5, host="b"), make_fault(150, host="c"))),
         ("confirmed_position_lost", [make_write(100, 1), *make_restore(make_read(230, 0))]),
+        ("confirmed_position_lost", make_stale_read(make_fault(190.5, kind="partition", hosts=["b"]))),
         ("position_never_written", [make_read(99, 1), make_write(100, 1)]),
         ("revoked_access_served", [REMOVAL, make_request(106, **DEVICE)]),
         ("revoked_access_served", [REMOVAL, make_request(106, status=302, **DEVICE)]),
         ("revoked_access_served", [make_request(100, kind="revoke", revoked_member="m"), make_request(106, **DEVICE)]),
+        ("revoked_access_served", make_removal_in_minority(200)),
         ("refusal_not_retryable", [make_request(106, status=401, **DEVICE)]),
         ("code_used_twice", [make_pairing_step(100), make_pairing_step(101)]),
         ("pairing_failed", [make_pairing_step(100, status=404)]),
@@ -117,9 +124,11 @@ def test_removal_of_a_device_must_not_end_another():
     [
         make_stale_read(status=0, failure="TimeoutError"),
         make_stale_read(*make_disk_losses(110, 112)),
+        make_stale_read(make_fault(190.5, kind="partition", hosts=["a"])),
         make_stale_read(make_fault(190.5, host="b"), make_fault(190.5, host="c")),
         [make_write(100, 1, **REFUSAL), make_read(101, 0), make_read(102, 1)],
         [REMOVAL, make_request(104, **DEVICE), make_request(106, status=401, **DEVICE)],
+        make_removal_in_minority(202),
         [make_pairing_step(100), make_pairing_step(101, status=404)],
         [make_pairing_step(100, status=404), make_fault(99.5)],
         make_streams(100, 105, 105, refused_index=0),
