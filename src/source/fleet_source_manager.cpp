@@ -315,7 +315,16 @@ void FleetSourceManager::handle_film_change(const FilmId& film) {
 }
 
 Task<> FleetSourceManager::update_torrent(FilmId film) {
-  TorrentDescription torrent = co_await context_.catalogue.load_torrent(film);
+  TorrentDescription torrent;
+  try {
+    torrent = co_await context_.catalogue.load_torrent(film);
+  } catch (const Error& error) {
+    // The film may have been removed meanwhile, which ends its session.
+    if (error.get_code() != ErrorCode::not_found) {
+      throw;
+    }
+    co_return;
+  }
   const auto session = sessions_.find(film);
   if (session != sessions_.end()) {
     // During indexing, the session has files that the catalogue does not name yet.
