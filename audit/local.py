@@ -73,7 +73,11 @@ def record_run(arguments: argparse.Namespace, directory: Path, films: Path) -> N
     start_time = time.time() + SETUP_DURATION_S
     run = ["--start-time", start_time, "--phases", arguments.phases, "--seed", arguments.seed]
     run += ["--max-streams", 4 * arguments.host_count + 2]
-    names = ["synthetic.mkv", "release.mkv"] if arguments.encoder == "simulated" else ["release.mkv", "second.mp4"]
+    names = (
+        ["synthetic.mkv", "release.mkv"]
+        if arguments.encoder == "simulated"
+        else ["release.mkv", "second.mp4", "ladder.mkv"]
+    )
     with ExitStack() as stack:
         options = ["--bin-dir", arguments.bin_dir, "--etcd", etcd_url, "--swarm-address", SWARM_ADDRESS]
         options += ["--host", addresses[0], "--films", *(films / name for name in names)]

@@ -68,6 +68,15 @@ def compute_digest(content: bytes) -> str:
     return hashlib.sha256(content).hexdigest()[:24]
 
 
+def compute_payload_digest(content: bytes) -> str:
+    """Return the digest of the samples in fragmented MP4, which are the content of its mdat boxes."""
+    payloads, offset = [], 0
+    while (size := int.from_bytes(content[offset : offset + 4], "big")) >= 8:
+        payloads += [content[offset + 8 : offset + size]] if content[offset + 4 : offset + 8] == b"mdat" else []
+        offset += size
+    return compute_digest(b"".join(payloads))
+
+
 def read_records(path: Path) -> list[Json]:
     """Return the complete lines' records, so that a file can be read while it grows."""
     return [json.loads(line) for line in path.read_text().split("\n")[:-1]]

@@ -57,12 +57,17 @@ def check_content(history: History, expectations: Expectations) -> Iterator[Viol
 
 def check_link_content(history: History, expectations: Expectations) -> Iterator[Violation]:
     for request, key in list_served_spans(history):
-        if key.rendition != ORIGINAL_FILE:
+        actual = [request.get("digest"), request["headers"].get("Content-Range")]
+        if request.get("is_retimed"):
+            actual, expected = [request["payload_digest"]], [
+                expectations.segments[request["profile"], key]["payload_digest"]
+            ]
+        elif key.rendition != ORIGINAL_FILE:
             expected = [expectations.segments[request["profile"], key]["digest"], None]
         else:
             content_range = f"bytes {key.begin}-{key.end - 1}/{expectations.file_sizes[key.film]}"
             expected = [expectations.file_ranges[key], content_range]
-        if [request.get("digest"), request["headers"].get("Content-Range")] != expected:
+        if actual != expected:
             yield Violation("wrong_bytes_on_link", request | {"expected": expected})
     for opening in history.list_requests("open_link"):
         size = expectations.file_sizes[opening["film"]]

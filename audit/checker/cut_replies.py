@@ -15,7 +15,11 @@ def list_cut_replies(history: History) -> list[tuple[Json, PrefixKey]]:
     """A range of a segment has no reference for its prefixes."""
     replies = []
     for request in history.list_requests("segment", "link_media"):
-        if (cut := request.get("cut")) and cut["status"] in ((200, 206) if "span" in request else (200,)):
+        if (
+            (cut := request.get("cut"))
+            and not request.get("is_retimed")
+            and cut["status"] in ((200, 206) if "span" in request else (200,))
+        ):
             key: SegmentKey | SpanKey = SpanKey(*request["span"]) if "span" in request else get_segment_key(request)
             replies.append((request, PrefixKey(request.get("profile", ""), key, cut["size"])))
     return replies

@@ -10,7 +10,16 @@ from pathlib import Path
 from typing import NamedTuple
 
 from audit.client.probes import RANGE_SLICES
-from audit.records import INIT_SEGMENT_INDEX, ORIGINAL_FILE, Json, SegmentKey, SpanKey, compute_digest, read_records
+from audit.records import (
+    INIT_SEGMENT_INDEX,
+    ORIGINAL_FILE,
+    Json,
+    SegmentKey,
+    SpanKey,
+    compute_digest,
+    compute_payload_digest,
+    read_records,
+)
 
 # A profile, and a segment or consecutive segments.
 ReferenceKey = tuple[str, SegmentKey | SpanKey]
@@ -38,7 +47,7 @@ def describe_content(content: bytes) -> Json:
     for header, selection in RANGE_SLICES.items():
         begin, end, _ = selection.indices(len(content))
         ranges[header] = [compute_digest(content[selection]), f"bytes {begin}-{end - 1}/{len(content)}"]
-    return {"digest": compute_digest(content), "ranges": ranges}
+    return {"digest": compute_digest(content), "payload_digest": compute_payload_digest(content), "ranges": ranges}
 
 
 class References:

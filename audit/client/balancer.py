@@ -7,7 +7,7 @@ from urllib.parse import urljoin, urlsplit
 
 from audit.client.film import Film
 from audit.client.viewing import Fleet, get_profile
-from audit.records import INIT_SEGMENT_INDEX, Json, SpanKey
+from audit.records import INIT_SEGMENT_INDEX, SOURCE_RENDITION, Json, SpanKey
 
 # As proxy_read_timeout and proxy_next_upstream_tries in packaging/nginx.conf.
 UPSTREAM_TIMEOUT_S = 8
@@ -80,14 +80,23 @@ class LinkBalancer:
             self.change_host()
 
     def _describe_path(self, path: str, headers: dict[str, str]) -> Json:
-        """Only the entries of the link's first profile have a reference, and libavformat gets other intervals."""
+        """Only the entries of the link's first profile have a reference. mpv gets its subtitles in Matroska."""
         if not (match := MEDIA_PATTERN.fullmatch(urlsplit(path).path)):
             return {"kind": "link_playlist", "path": path.removeprefix(self.base_path)}
         viewing_id, rendition, is_interval, number, is_init = match.groups()
-        is_altered = "Range" in headers or (is_interval and self._player == "mpv")
+        is_altered = headers.get("Range", "bytes=0-") != "bytes=0-" or (
+            self._player == "mpv" and (is_init or rendition.startswith("subtitles"))
+        )
         if viewing_id != self._opening["reply"]["viewing_id"] or is_altered or not (number or is_init):
             return {"kind": "link_playlist" if is_init else "link_entry", "rendition": rendition}
         if is_init:
             return {"kind": "init", "rendition": rendition, "index": INIT_SEGMENT_INDEX}
         begin, end = self._film.get_interval(int(number)) if is_interval else (int(number), int(number) + 1)
-        return {"kind": "link_media", "rendition": rendition, "span": SpanKey(self._film.id, rendition, begin, end)}
+        # These players get other decoding times, and mpv padding after a long hold.
+        is_retimed = self._player == "mpv" or (self._player == "gstreamer" and rendition == SOURCE_RENDITION)
+        return {
+            "kind": "link_media",
+            "is_retimed": is_retimed,
+            "rendition": rendition,
+            "span": SpanKey(self._film.id, rendition, begin, end),
+        }

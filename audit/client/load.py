@@ -79,12 +79,12 @@ def run_load(fleet: Fleet, options: LoadOptions, phases: list[Phase]) -> None:
         tasks += [pool.submit(member.run_phases, viewing_phases) for member in members]
         tasks += [pool.submit(run_upgrade_viewer, fleet, entry, phases) for entry in entries]
         tasks += [pool.submit(probe_host, fleet, url, entries, phases) for url in fleet.host_urls]
-        # The last film is the least popular, so that a stock player, which may play any rendition, hides little.
+        # A stock player may play any rendition, which hides the least on the two least popular films.
         tasks += [
             pool.submit(
                 run_link_player,
                 fleet,
-                entries[index % len(entries) if player == SCRIPTED_PLAYER else -1],
+                entries[index % len(entries) if player == SCRIPTED_PLAYER else -1 - index % 2],
                 player,
                 f"player-{seed}-{index}",
                 viewing_phases,

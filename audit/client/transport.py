@@ -7,7 +7,7 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse, IncompleteR
 from typing import Any
 from urllib.parse import urlsplit
 
-from audit.records import Json, Recorder, compute_digest
+from audit.records import Json, Recorder, compute_digest, compute_payload_digest
 
 # Longer than the 15 s of P7, so that the checker sees a request that is held for too long.
 REQUEST_TIMEOUT_S = 30.0
@@ -68,6 +68,8 @@ class Transport(threading.local):
             request["answered_at"] = self.recorder.get_time()
             self._read_body(response, request)
             reply = describe_response(response, self.content)
+            if labels.get("is_retimed"):
+                reply["payload_digest"] = compute_payload_digest(self.content)
         except (OSError, HTTPException) as error:
             connection.close()
             reply = {"status": 0, "failure": type(error).__name__}

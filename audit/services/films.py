@@ -16,12 +16,16 @@ AUDIO_OPTIONS = "-map 1 -map 1 -c:a:0 ac3 -ac:a:0 6 -b:a:0 96k -c:a:1 aac -b:a:1
 
 
 def write_films(directory: Path, bin_directory: Path, duration_s: int, height: int) -> None:
-    """Only the simulated encoder accepts synthetic.mkv, which is four times as long as duration_s."""
+    """Only the simulated encoder accepts synthetic.mkv, which is four times as long as duration_s.
+
+    ladder.mkv has no `source` rendition, so an adaptive link to it has every transcode.
+    """
     directory.mkdir(parents=True, exist_ok=True)
     options = ["--duration-s", str(4 * duration_s), "--size-bytes", str(4 * duration_s * SYNTHETIC_BYTES_PER_S)]
     subprocess.check_call([bin_directory / "playhead-sim", "film", directory / "synthetic.mkv", *options])
     write_encoded_film(directory / "release.mkv", duration_s, height)
     write_encoded_film(directory / "second.mp4", duration_s, 480)
+    write_encoded_film(directory / "ladder.mkv", duration_s, 480, "mpeg4")
     write_encoded_film(directory / "archived.mkv", ARCHIVED_DURATION_S, 480)
     for name in ("trashed-early", "trashed-late"):
         write_release(directory / name)
@@ -46,8 +50,8 @@ def format_cues(duration_s: int, interval_s: int) -> str:
     )
 
 
-def write_encoded_film(path: Path, duration_s: int, height: int) -> None:
-    """Write H.264 with B-frames and irregular keyframes, two audio tracks and two subtitle tracks."""
+def write_encoded_film(path: Path, duration_s: int, height: int, encoder: str = "libx264 -preset ultrafast") -> None:
+    """Write video with B-frames and irregular keyframes, two audio tracks and two subtitle tracks."""
     generator = random.Random(path.name)
     times_s = accumulate(iter(lambda: generator.uniform(*KEYFRAME_INTERVAL_S), None), initial=0.0)
     keyframes = ",".join(f"{time_s:.2f}" for time_s in takewhile(lambda time_s: time_s < duration_s, times_s))
@@ -58,7 +62,7 @@ def write_encoded_film(path: Path, duration_s: int, height: int) -> None:
         for index, interval_s in enumerate(CUE_INTERVALS_S):
             Path(directory, f"{index}.srt").write_text(format_cues(duration_s, min(interval_s, duration_s)))
             arguments += f" -i {index}.srt"
-        arguments += " -map 0 -c:v libx264 -preset ultrafast -bf 2 -b:v 250k -g 250 -sc_threshold 0"
+        arguments += f" -map 0 -c:v {encoder} -bf 2 -b:v 250k -g 250 -sc_threshold 0"
         arguments += f" -force_key_frames {keyframes} {AUDIO_OPTIONS} -map 2 -map 3"
         arguments += " -c:s mov_text" if path.suffix == ".mp4" else " -c:s srt"
         subprocess.check_call(["ffmpeg", *arguments.split(), path.absolute()], cwd=directory)

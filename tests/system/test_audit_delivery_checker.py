@@ -2,7 +2,7 @@
 
 import pytest
 
-from audit.records import SpanKey, compute_digest
+from audit.records import SpanKey, compute_digest, compute_payload_digest
 from audit_histories import (
     CONTENT,
     OPEN_REPLY,
@@ -67,6 +67,18 @@ def make_discard_at_revocation():
         ("connection_failed", [make_cut_stream(100)]),
         ("stale_request_answered", [make_cut_stream(100, generation=1)]),
         ("stale_stream_continued", [make_cut_stream(100, 2.5, last_byte_time=102), make_statement(100.5, 3)]),
+        (
+            "wrong_bytes_on_link",
+            [
+                make_request(
+                    100,
+                    kind="link_media",
+                    span=SpanKey("film", "source", 0, 2),
+                    is_retimed=True,
+                    payload_digest="other",
+                )
+            ],
+        ),
         ("playlist_changed", [make_playlist(100, "first"), make_playlist(101, "second")]),
         ("link_stalled", [*make_kept_film(), make_record("link_wait", 116, start=100)]),
         ("player_failed", [make_record("playback", 100, has_exited=True), make_fault(99)]),
@@ -103,3 +115,8 @@ def test_planted_violation_is_found(check, planted_records):
 )
 def test_permitted_behaviour_is_no_violation(planted_records):
     assert list_failed_checks(planted_records) == []
+
+
+def test_payload_digest_covers_only_the_samples():
+    content = b"\0\0\0\x09moof1\0\0\0\x0amdatab\0\0\0\x08free\0\0\0\x09mdatc"
+    assert compute_payload_digest(content) == compute_digest(b"abc")
