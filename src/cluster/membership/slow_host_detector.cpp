@@ -185,8 +185,9 @@ Task<> SlowHostDetector::compare_with_peer(HostId peer) {
 }
 
 SlowHostDetector::Latencies SlowHostDetector::get_recent_latencies(const HostId& caller) const {
-  // In a general overload, this host's comparisons are as late as the caller's.
-  Latencies latencies_s{summarize_delays(loop_.now() - comparison_interval).mean_off_cpu_s, -1, -1};
+  // In a general overload, this host's comparisons are as late as the caller's. A delay from its own work counts
+  // too, because a busy host could not take the caller's viewers.
+  Latencies latencies_s{summarize_delays(loop_.now() - comparison_interval).mean_s, -1, -1};
   for (const Comparison& comparison : comparisons_ | std::views::take(reported_comparison_count)) {
     for (const std::size_t resource : {cpu, disk, network}) {
       if (resource != network || comparison.peer != caller) {
