@@ -137,6 +137,11 @@ class Host {
   }
 
  private:
+  std::string find_remote_site(const HostId& id) const {
+    const auto host = membership_.get_hosts().find(id);
+    return host == membership_.get_hosts().end() || host->second.site == info_.site ? "" : host->second.site;
+  }
+
   Task<> serve_and_drain() {
     co_await cluster_.start();
     started_.set_value();
@@ -271,7 +276,7 @@ class Host {
 
   HttpServer server_{loop_, parse_host_port(config_.listen), config_.http};
   HostInfo info_ = describe_local_host(config_, server_.get_address());
-  SocketRpc rpc_{loop_, info_.id, secrets_};
+  SocketRpc rpc_{loop_, info_.id, secrets_, std::bind_front(&Host::find_remote_site, this)};
   Storage storage_{loop_, convert_data_directory(get_system_disk(), directory_), config_.store};
   Cluster cluster_{loop_, rpc_, storage_, info_, directory_, make_cluster_options(config_)};
   LegacyCatalogue legacy_catalogue_{cluster_.get_film_catalogue()};

@@ -241,7 +241,7 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
 
 Task<HttpResponse> ViewingApi::find_seek_point(const ApiRequest& request) {
   const TimePoint deadline = loop_.now() + options_.hold_timeout;
-  const auto [id, film] = co_await resolve_viewing(request);
+  const auto [id, film] = co_await resolve_viewing_locally(request);
   const double position_s = parse_position(
       RequestBody(dump_json({{"position_s", request.find_query_number("position_s")}})), "position_s", film->info);
   const SeekQuery query{parse_video_rendition(film->info, request.get_query("rendition")), position_s,

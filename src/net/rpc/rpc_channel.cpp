@@ -64,20 +64,27 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
   }
 
   bool send(RpcFrame frame) {
-    static auto& message_counter = get_counter("playhead_rpc_messages_total", "Messages sent to other hosts.");
-    static auto& byte_counter = get_counter("playhead_rpc_sent_bytes_total", "Bytes sent to other hosts.");
     if (queued_size_ > max_queued_size) {
       return false;
     }
     Bytes payload = frame.message.payload;
-    const QueuedFrame& queued = queue_.emplace_back(serialize_frame_header(std::move(frame)), std::move(payload));
+    const std::uint64_t call_id = frame.call_id;
+    const QueuedFrame& queued =
+        queue_.emplace_back(call_id, serialize_frame_header(std::move(frame)), std::move(payload));
     queued_size_ += queued.get_size();
-    message_counter.Increment();
-    byte_counter.Increment(static_cast<double>(queued.get_size()));
     if (transport_ && queue_.size() == 1) {
       start_sending();
     }
     return true;
+  }
+
+  void cancel_call(std::uint64_t call_id) {
+    if (transport_) {
+      send({RpcFrame::Type::cancel, call_id});
+    } else if (const auto frame = std::ranges::find(queue_, call_id, &QueuedFrame::call_id); frame != queue_.end()) {
+      queued_size_ -= frame->get_size();
+      queue_.erase(frame);
+    }
   }
 
   Task<> connect(HostId host, const RpcHandshake& handshake) {
@@ -135,6 +142,7 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
 
  private:
   struct QueuedFrame {
+    std::uint64_t call_id = 0;
     std::string header;
     Bytes payload;
 
@@ -171,7 +179,9 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
 
   Task<> receive_frames(Task<> handshake) {
     co_await std::move(handshake);
+    check_open();
     handshake_timer_ = {};
+    callbacks_->on_connected();
     if (!queue_.empty()) {
       start_sending();
     }
@@ -186,8 +196,12 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
   void start_sending() { loop_.spawn(report_failure_of(send_queued_frames(), shared_from_this())); }
 
   Task<> send_queued_frames() {
+    static auto& message_counter = get_counter("playhead_rpc_messages_total", "Messages sent to other hosts.");
+    static auto& byte_counter = get_counter("playhead_rpc_sent_bytes_total", "Bytes sent to other hosts.");
     for (; !queue_.empty(); queue_.pop_front()) {
       const QueuedFrame& frame = queue_.front();
+      message_counter.Increment();
+      byte_counter.Increment(static_cast<double>(frame.get_size()));
       // Each write ends behind all other work of the loop, so a busy host would fall behind with one for each frame.
       co_await transport_->send_frame(frame.header, frame.payload.view(), queue_.size() > 1);
       queued_size_ -= frame.get_size();
@@ -224,6 +238,8 @@ RpcChannel::~RpcChannel() { stream_->close(); }
 bool RpcChannel::is_retransmitting() const { return stream_->is_retransmitting(); }
 
 Task<> RpcChannel::wait_until_sent(TimePoint deadline) const { return Stream::wait_until_sent(stream_, deadline); }
+
+void RpcChannel::cancel_call(std::uint64_t call_id) { stream_->cancel_call(call_id); }
 
 bool RpcChannel::send(RpcFrame frame) { return stream_->send(std::move(frame)); }
 

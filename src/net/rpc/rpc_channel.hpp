@@ -9,10 +9,11 @@ namespace playhead {
 /// An authenticated connection that carries frames. Destroying it closes the connection without a callback.
 class RpcChannel {
  public:
-  /// Either callback may destroy the channel.
+  /// The first two callbacks may destroy the channel.
   struct Callbacks {
     std::function<void(RpcFrame)> on_frame;
     std::function<void(const Error&)> on_failure;
+    std::function<void()> on_connected = [] {};
   };
 
   /// Connects to `host`. Frames are queued until the handshake has completed.
@@ -28,6 +29,8 @@ class RpcChannel {
   bool is_retransmitting() const;
   /// Returns false, and drops `frame`, if the send queue is full.
   bool send(RpcFrame frame);
+  /// Drops the request `call_id` if it awaits the handshake, and otherwise sends its cancellation.
+  void cancel_call(std::uint64_t call_id);
   /// Returns once the kernel has taken every queued frame, the channel has closed, or `deadline` has passed. After such
   /// a timeout it returns at once, until the queue has drained.
   Task<> wait_until_sent(TimePoint deadline) const;

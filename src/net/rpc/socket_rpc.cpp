@@ -40,18 +40,24 @@ void release_when_sent(EventLoop& loop, const RpcChannel& channel, Subscription 
 
 class SocketRpc::OutgoingConnection {
  public:
-  OutgoingConnection(EventLoop& loop, const HostId& host, const RpcHandshake& handshake)
+  OutgoingConnection(EventLoop& loop, const HostId& host, const RpcHandshake& handshake,
+                     std::function<void()> on_connected)
       : loop_(loop),
         host_(host),
-        channel_(
-            loop, host, handshake,
-            {[this](RpcFrame frame) { on_frame(std::move(frame)); }, [this](const Error& error) { fail(error); }}) {}
+        channel_(loop, host, handshake,
+                 {[this](RpcFrame frame) { on_frame(std::move(frame)); }, [this](const Error& error) { fail(error); },
+                  [this, on_connected = std::move(on_connected)] {
+                    is_connected_ = true;
+                    on_connected();
+                  }}) {}
 
   bool is_usable() const { return is_usable_; }
+  bool is_connected() const { return is_connected_ && is_usable_; }
   bool is_idle() const { return pending_calls_.empty() && loop_.now() > last_call_time_ + outgoing_idle_timeout; }
 
-  /// `turn` is released once the request has been sent.
-  Task<RpcMessage> call(std::string method, RpcMessage request, RpcCallOptions options, Subscription turn) {
+  /// `turn` is released once the request has been sent. The call also ends if another task sets `reply`.
+  Task<RpcMessage> call(std::string method, RpcMessage request, RpcCallOptions options, Subscription turn,
+                        Future<RpcMessage> reply) {
     const std::uint64_t call_id = next_call_id_++;
     if (pending_calls_.size() >= max_pending_call_count ||
         !channel_.send({RpcFrame::Type::request, call_id, std::move(method), std::move(request),
@@ -62,11 +68,11 @@ class SocketRpc::OutgoingConnection {
     last_call_time_ = loop_.now();
     silent_since_ = std::min(silent_since_, last_call_time_);
     const TimePoint deadline = last_call_time_ + options.timeout;
-    const Future<RpcMessage> reply = pending_calls_.emplace(call_id, loop_).first->second;
+    pending_calls_.emplace(call_id, reply);
     const ScopeExit on_exit([&] {
-      pending_calls_.erase(call_id);
-      if (!reply.is_ready()) {
-        channel_.send({RpcFrame::Type::cancel, call_id});
+      if (pending_calls_.erase(call_id) > 0) {
+        channel_.cancel_call(call_id);
+        silent_since_ = reply.is_ready() && pending_calls_.empty() ? no_deadline : silent_since_;
         is_usable_ = is_usable_ && !(loop_.now() >= deadline && is_silent());
       }
     });
@@ -81,14 +87,14 @@ class SocketRpc::OutgoingConnection {
 
   void on_frame(RpcFrame frame) {
     silent_since_ = no_deadline;
-    const auto call = pending_calls_.find(frame.call_id);
-    if (call == pending_calls_.end()) {
+    const auto call = pending_calls_.extract(frame.call_id);
+    if (!call) {
       return;
     }
     if (frame.type == RpcFrame::Type::reply) {
-      call->second.set_value(std::move(frame.message));
+      call.mapped().set_value(std::move(frame.message));
     } else {
-      call->second.set_error(Error::from_json(frame.message.body));
+      call.mapped().set_error(Error::from_json(frame.message.body));
     }
   }
 
@@ -97,7 +103,7 @@ class SocketRpc::OutgoingConnection {
     if (!is_retryable(cause.get_code())) {
       log_warning("host_handshake_refused", {{"host", host_}, {"reason", cause.what()}});
     }
-    for (const auto& [call_id, reply] : pending_calls_) {
+    for (const auto& [call_id, reply] : std::exchange(pending_calls_, {})) {
       reply.set_error(Error(ErrorCode::host_unreachable, fmt::format("cannot reach host {}: {}", host_, cause.what())));
     }
   }
@@ -110,6 +116,7 @@ class SocketRpc::OutgoingConnection {
   /// When the first call after the last received frame was made.
   TimePoint silent_since_ = no_deadline;
   bool is_usable_ = true;
+  bool is_connected_ = false;
   RpcChannel channel_;
 };
 
@@ -181,9 +188,11 @@ class SocketRpc::IncomingConnection : public std::enable_shared_from_this<Incomi
   std::optional<RpcChannel> channel_;
 };
 
-SocketRpc::SocketRpc(EventLoop& loop, const HostId& local_host, const Secrets& secrets)
+SocketRpc::SocketRpc(EventLoop& loop, const HostId& local_host, const Secrets& secrets,
+                     CallForwarder::RemoteSiteFinder find_remote_site)
     : RpcDispatcher(loop, local_host),
       handshake_(loop, local_host, secrets),
+      forwarder_(*this, std::move(find_remote_site)),
       background_turns_(loop, background_turn_count) {
   schedule_sweep();
 }
@@ -220,10 +229,28 @@ Task<RpcMessage> SocketRpc::call_remote(HostId host, std::string method, RpcMess
   }
   auto& current = outgoing_[{host, options.traffic}];
   if (!current || !current->is_usable()) {
-    current = std::make_shared<OutgoingConnection>(get_loop(), host, handshake_);
+    current = std::make_shared<OutgoingConnection>(
+        get_loop(), host, handshake_,
+        std::bind_front(&CallForwarder::on_connected, &forwarder_, host, options.traffic));
   }
   const std::shared_ptr connection = current;
-  co_return co_await connection->call(std::move(method), std::move(request), std::move(options), std::move(turn));
+  const Future<RpcMessage> reply(get_loop());
+  Subscription forwarded_call;
+  if (const auto forwarding_host =
+          connection->is_connected() ? std::nullopt : forwarder_.find_forwarding_host(host, options.traffic);
+      forwarding_host && is_connected(*forwarding_host, options.traffic)) {
+    const std::stop_source stop;
+    forwarded_call = Subscription([stop] { stop.request_stop(); });
+    get_loop().spawn(forwarder_.forward_call(*forwarding_host, host, method, request,
+                                             {options.timeout, stop.get_token(), options.traffic}, reply));
+  }
+  co_return co_await connection->call(std::move(method), std::move(request), std::move(options), std::move(turn),
+                                      reply);
+}
+
+bool SocketRpc::is_connected(const HostId& host, TrafficClass traffic) const {
+  const auto connection = outgoing_.find({host, traffic});
+  return connection != outgoing_.end() && connection->second->is_connected();
 }
 
 void SocketRpc::schedule_sweep() {

@@ -4,7 +4,7 @@
 
 #include "core/file.hpp"
 #include "core/semaphore.hpp"
-#include "net/rpc/rpc_dispatcher.hpp"
+#include "net/rpc/call_forwarder.hpp"
 #include "net/rpc/rpc_handshake.hpp"
 
 namespace playhead {
@@ -12,7 +12,9 @@ namespace playhead {
 /// Carries calls over one connection for each host and traffic class, opened on demand and closed when idle.
 class SocketRpc : public RpcDispatcher {
  public:
-  SocketRpc(EventLoop& loop, const HostId& local_host, const Secrets& secrets);
+  SocketRpc(
+      EventLoop& loop, const HostId& local_host, const Secrets& secrets,
+      CallForwarder::RemoteSiteFinder find_remote_site = [](const HostId&) { return std::string(); });
   SocketRpc(const SocketRpc&) = delete;
   SocketRpc& operator=(const SocketRpc&) = delete;
   ~SocketRpc() override;
@@ -31,9 +33,11 @@ class SocketRpc : public RpcDispatcher {
   class OutgoingConnection;
   class IncomingConnection;
 
+  bool is_connected(const HostId& host, TrafficClass traffic) const;
   void schedule_sweep();
 
   RpcHandshake handshake_;
+  CallForwarder forwarder_;
   Semaphore background_turns_;
   /// A connection that has left this map lives until its pending calls have ended.
   std::map<std::pair<HostId, TrafficClass>, std::shared_ptr<OutgoingConnection>> outgoing_;

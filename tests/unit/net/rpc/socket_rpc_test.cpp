@@ -62,7 +62,9 @@ class SocketRpcTest : public testing::Test {
   Secrets caller_secrets{{"old"}};
   Secrets callee_secrets{{"old"}};
   HttpServer server{loop, {"127.0.0.1", 0}, {}};
-  SocketRpc caller{loop, HostId("caller:1"), caller_secrets};
+  /// The site of every host but the caller.
+  std::string remote_site = "east";
+  SocketRpc caller{loop, HostId("caller:1"), caller_secrets, [this](const HostId&) { return remote_site; }};
   SocketRpc callee{loop, HostId(server.get_address().to_string()), callee_secrets};
   std::stop_source caller_stop;
   Future<> hold_ended{loop};
@@ -119,6 +121,87 @@ TEST_F(SocketRpcTest, QueuedCallsDoNotEachWaitForTheOtherWorkOfABusyLoop) {
     co_return count;
   };
   EXPECT_LT(run_until_complete(loop, count_yields(loop, replies.back())), 200);
+}
+
+/// A host in the callee's site. It completes no handshake with "caller:1" until accept_caller() is called.
+struct DistantHost {
+  DistantHost(EventLoop& loop, const Secrets& secrets)
+      : server(loop, {"127.0.0.1", 0}, {}), rpc(loop, HostId(server.get_address().to_string()), secrets) {
+    server.start({.accept_upgrade = [this](const HttpRequest& request, FileDescriptor socket) {
+      if (RpcHandshake::get_caller(request.headers) == HostId("caller:1")) {
+        held_upgrade.emplace(request, std::move(socket));
+        upgrade_held.set_value();
+      } else {
+        rpc.accept_upgrade(request, std::move(socket));
+      }
+    }});
+    rpc.register_untyped_method("test.count", [this](const RpcMessage& request, const RpcContext& context) {
+      return [](RpcMessage reply) -> Task<RpcMessage> {
+        co_return reply;
+      }({{context.caller, ++call_count}, request.payload});
+    });
+  }
+
+  void accept_caller() {
+    run_until_complete(rpc.get_loop(), upgrade_held.get());
+    rpc.accept_upgrade(held_upgrade->first, std::move(held_upgrade->second));
+  }
+
+  HttpServer server;
+  SocketRpc rpc;
+  Future<> upgrade_held{rpc.get_loop()};
+  std::optional<std::pair<HttpRequest, FileDescriptor>> held_upgrade;
+  int call_count = 0;
+};
+
+class ForwardedCallTest : public SocketRpcTest {
+ protected:
+  ForwardedCallTest() { call("test.echo"); }
+  ~ForwardedCallTest() override {
+    distant.server.stop();
+    server.stop();
+    loop.shut_down();
+  }
+
+  Future<RpcMessage> start_call(RpcCallOptions options = {.timeout = 1min}) {
+    return start_task(loop, caller.call_untyped(distant.rpc.get_local_host(), "test.count", {nullptr, Bytes("payload")},
+                                                std::move(options)));
+  }
+
+  DistantHost distant{loop, callee_secrets};
+};
+
+TEST_F(ForwardedCallTest, CallDoesNotWaitForTheHandshakeAndIsNotRepeatedAfterIt) {
+  const RpcMessage reply = run_until_complete(loop, start_call().get());
+  EXPECT_EQ(reply.body, Json({"caller:1", 1}));
+  EXPECT_EQ(reply.payload.view(), "payload");
+
+  callee_secrets = {{"new"}};
+  callee.on_secrets_changed();
+  callee_secrets = caller_secrets;
+  distant.accept_caller();
+  EXPECT_EQ(run_until_complete(loop, start_call().get()).body, Json({"caller:1", 2}));
+}
+
+TEST_F(ForwardedCallTest, FailureOfTheForwardingHostDoesNotFailTheCall) {
+  const Future<> failed(loop);
+  callee.register_untyped_method("rpc.forward_call", [&](const RpcMessage&, const RpcContext&) -> Task<RpcMessage> {
+    failed.set_value();
+    throw Error(ErrorCode::host_unreachable, "the callee is unreachable");
+  });
+  const Future<RpcMessage> reply = start_call();
+  run_until_complete(loop, failed.get());
+  call("test.echo");
+  EXPECT_FALSE(reply.is_ready());
+  distant.accept_caller();
+  EXPECT_EQ(run_until_complete(loop, reply.get()).body, Json({"caller:1", 1}));
+}
+
+TEST_F(ForwardedCallTest, CallWithinTheSiteIsNotForwarded) {
+  remote_site.clear();
+  EXPECT_THAT([&] { run_until_complete(loop, start_call({.timeout = 300ms}).get()); },
+              throws_error(ErrorCode::timeout));
+  EXPECT_EQ(distant.call_count, 0);
 }
 
 TEST_F(SocketRpcTest, RethrowsTheRemoteError) {
