@@ -1,5 +1,8 @@
 #pragma once
 
+#include <unordered_map>
+#include <unordered_set>
+
 #include "sim/check/observer.hpp"
 
 namespace playhead::sim {
@@ -68,8 +71,8 @@ class CauseTracker {
     bool is_closed = false;
   };
   struct Film {
-    std::map<std::string, Viewing> viewings;
-    std::set<std::string> known_keys;
+    std::unordered_map<std::string, Viewing> viewings;
+    std::unordered_set<std::string> known_keys;
     std::vector<UnansweredOpen> unanswered_opens;
     std::map<RenditionId, double> change_times;
     /// That of each viewer's last open, by viewer id.
@@ -80,7 +83,7 @@ class CauseTracker {
 
   void forget_closes(int host_index);
 
-  std::map<FilmId, Film> films_;
+  std::unordered_map<FilmId, Film> films_;
 };
 
 }  // namespace playhead::sim

@@ -1,11 +1,13 @@
 #include "sim/check/checker.hpp"
 
+#include <deque>
 #include <set>
 #include <span>
 
 #include "core/error.hpp"
 #include "sim/check/observer.hpp"
 #include "sim/history/history.hpp"
+#include "sim/threads/parallel.hpp"
 
 namespace playhead::sim {
 namespace {
@@ -14,15 +16,21 @@ using ObserverFactory = std::unique_ptr<Observer> (*)();
 
 constexpr std::array part_observers{make_bytes_check, make_generation_check, make_hold_check, make_transfer_figures,
                                     make_site_crossing_figures};
-constexpr std::array fleet_observers{make_durability_check, make_placement_check, make_dithering_check,
-                                     make_budget_check,     make_encoder_figures, make_resource_figures,
-                                     make_refusal_figures,  make_stall_figures,   make_swarm_figures,
-                                     make_wait_figures,     make_progress_check,  make_slow_host_figures};
+
+/// Each list shares a context, and has a thread. They finish in this order.
+const std::array<std::vector<ObserverFactory>, 5> fleet_observers{{
+    {make_durability_check, make_placement_check},
+    {make_dithering_check, make_budget_check, make_resource_figures, make_refusal_figures, make_stall_figures,
+     make_swarm_figures, make_slow_host_figures},
+    {make_encoder_figures},
+    {make_wait_figures},
+    {make_progress_check},
+}};
 
 /// Passes the events of one history to observers, and collects their results.
 class Checker {
  public:
-  void add_observers(std::span<const ObserverFactory> factories) {
+  explicit Checker(std::span<const ObserverFactory> factories) {
     for (const ObserverFactory make_observer : factories) {
       observers_.push_back(make_observer());
     }
@@ -35,8 +43,12 @@ class Checker {
       ended_parts_.insert(event.get<int>("part_index"));
     } else if (event.name == "film") {
       event.fields.get_to(context_.films[event.get_film()]);
+    } else if (event.name == "presaved") {
+      context_.once_saved.insert_listed(event);
+    } else if (event.name == "segment_saved") {
+      context_.once_saved.insert(event.get_segment());
     } else if (event.name == "part_checked") {
-      add_violations(event.fields);
+      part_summaries_.push_back(event.fields);
     }
     context_.faults.observe(event);
     for (const auto& observer : observers_) {
@@ -53,10 +65,18 @@ class Checker {
     }
   }
 
-  CheckResult finish() {
+  /// Returns the result of this checker together with those of `others`, which have observed the same events.
+  CheckResult finish(std::deque<Checker> others) {
     Json summary = context_.run;
-    for (const auto& observer : observers_) {
-      observer->finish(context_, summary);
+    for (const Json& part_summary : part_summaries_) {
+      add_violations(part_summary.at("violations"), part_summary.at("violation_examples"));
+    }
+    finish_observers(summary);
+    for (Checker& other : others) {
+      std::ranges::move(std::exchange(context_.waits, {}), std::back_inserter(other.context_.waits));
+      other.finish_observers(summary);
+      context_.waits = std::move(other.context_.waits);
+      add_violations(other.context_.violation_counts, other.context_.violation_examples);
     }
     summary.update({{"violations", context_.violation_counts}, {"violation_examples", context_.violation_examples}});
     return {std::move(summary), std::move(context_.waits)};
@@ -71,16 +91,23 @@ class Checker {
     event.fields.get_to(context_.run);
   }
 
-  void add_violations(const Json& part_summary) {
-    for (auto& [counter, count] : context_.violation_counts) {
-      count += part_summary.at("violations").at(counter).get<std::int64_t>();
+  void finish_observers(Json& summary) {
+    for (const auto& observer : observers_) {
+      observer->finish(context_, summary);
     }
-    std::ranges::copy(part_summary.at("violation_examples"), std::back_inserter(context_.violation_examples));
+  }
+
+  void add_violations(const Json& counts, const Json& examples) {
+    for (auto& [counter, count] : context_.violation_counts) {
+      count += counts.at(counter).get<std::int64_t>();
+    }
+    std::ranges::copy(examples, std::back_inserter(context_.violation_examples));
   }
 
   std::vector<std::unique_ptr<Observer>> observers_;
   CheckContext context_;
   std::multiset<int> ended_parts_;
+  std::vector<Json> part_summaries_;
 };
 
 /// False for the frequent events that only `part_observers` read, or none does, and those that a digest has as ranges.
@@ -95,17 +122,22 @@ bool belongs_in_digest(const Event& event) {
 }  // namespace
 
 CheckResult check_history(const std::filesystem::path& history_path) {
-  Checker checker;
-  checker.add_observers(part_observers);
-  checker.add_observers(fleet_observers);
-  read_events(history_path, [&](const Json& fields) { checker.observe(Event(fields)); });
-  checker.require_all_parts();
-  return checker.finish();
+  Checker part_checker(part_observers);
+  std::deque<Checker> checkers(fleet_observers.begin(), fleet_observers.end());
+  read_event_batches(history_path, [&](std::span<Json> events) {
+    run_in_parallel(checkers.size() + 1, [&](std::size_t index) {
+      Checker& checker = index < checkers.size() ? checkers[index] : part_checker;
+      for (const Json& fields : events) {
+        checker.observe(Event(fields));
+      }
+    });
+  });
+  part_checker.require_all_parts();
+  return part_checker.finish(std::move(checkers));
 }
 
 Json check_part(const std::filesystem::path& history_path, const std::filesystem::path& digest_path) {
-  Checker checker;
-  checker.add_observers(part_observers);
+  Checker checker(part_observers);
   Recorder digest(digest_path);
   double last_time = 0;
   SegmentKeySet served;
@@ -131,7 +163,7 @@ Json check_part(const std::filesystem::path& history_path, const std::filesystem
   for (const Json& fields : remuxed.describe_tracks()) {
     digest.record_event("segments_remuxed", fields, last_time);
   }
-  Json summary = checker.finish().summary;
+  Json summary = checker.finish({}).summary;
   digest.record_event("part_checked", summary, last_time);
   digest.flush();
   return summary;

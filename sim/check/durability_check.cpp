@@ -13,13 +13,11 @@ class DurabilityCheck : public Observer {
     if (event.name == "presaved") {
       hosts_[event.get_host()].presaved.insert_listed(event);
       context.intact_copies[event.get_host()].insert_listed(event);
-      context.once_saved.insert_listed(event);
     } else if (event.name == "store_contents") {
       hosts_[event.get_host()].found.insert_listed(event);
       found_or_excused_.insert_listed(event);
     } else if (event.name == "segment_saved") {
       context.intact_copies[event.get_host()].insert(event.get_segment());
-      context.once_saved.insert(event.get_segment());
     } else if (event.name == "segment_remuxed" && event.get("rendition") == source_rendition_name) {
       remuxed_.insert(event.get_segment());
     } else if (event.name == "segments_remuxed" && event.get("rendition") == source_rendition_name) {

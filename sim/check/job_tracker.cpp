@@ -10,9 +10,7 @@ constexpr double min_core_share = 0.2;
 constexpr double unfinished_job_cpu_s = 0.4;
 constexpr double remux_job_cpu_s = 0.02;
 
-template <typename Key>
-std::vector<Job> list_jobs(const std::map<Key, std::vector<const Job*>>& jobs_by_key, const Key& key,
-                           Interval<double> period) {
+std::vector<Job> list_jobs(const auto& jobs_by_key, const auto& key, Interval<double> period) {
   std::vector<Job> jobs;
   if (const auto found = jobs_by_key.find(key); found != jobs_by_key.end()) {
     for (const Job* job : found->second) {
@@ -39,14 +37,15 @@ void JobTracker::observe(const Event& event, const FaultTracker& faults) {
   } else if (event.name == "run_dispatched") {
     run_hosts_[event.get("run_id")] = faults.find_host_index(event.get("host"));
   } else if (event.name == "segment_begun") {
-    open_jobs_[{event.get_host(), event.get_segment()}] = &begin_job(event);
+    open_jobs_[event.get_host()][event.get_segment()] = &begin_job(event);
   } else if (event.name == "segment_encoded" || event.name == "segment_abandoned") {
-    if (const auto job = open_jobs_.find({event.get_host(), event.get_segment()}); job != open_jobs_.end()) {
+    const auto& jobs = open_jobs_[event.get_host()];
+    if (const auto job = jobs.find(event.get_segment()); job != jobs.end()) {
       job->second->end_time = event.time;
       job->second->cpu_s = event.get<double>("cpu_s");
       job->second->is_made = event.name == "segment_encoded";
     }
-  } else if (event.name == "segment_verified" && open_jobs_.erase({event.get_host(), event.get_segment()}) == 0) {
+  } else if (event.name == "segment_verified" && open_jobs_[event.get_host()].erase(event.get_segment()) == 0) {
     // Release 0.2.0 logs only the end of a job that remuxes.
     begin_job(event) = {event.get_segment(), event.get_host(), event.time - remux_job_cpu_s / min_core_share,
                         event.time,          remux_job_cpu_s,  true};

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <set>
+#include <unordered_map>
 
 #include "sim/check/observer.hpp"
 
@@ -41,9 +42,9 @@ class JobTracker {
 
   std::deque<Job> jobs_;
   std::map<int, std::vector<const Job*>> jobs_by_host_;
-  std::map<TrackKey, std::vector<const Job*>> jobs_by_track_;
-  /// The unverified jobs, by host index and segment.
-  std::map<std::pair<int, SegmentKey>, Job*> open_jobs_;
+  std::unordered_map<TrackKey, std::vector<const Job*>, KeyHash> jobs_by_track_;
+  /// The unverified jobs, by host index.
+  std::map<int, std::unordered_map<SegmentKey, Job*, KeyHash>> open_jobs_;
   /// By run id.
   std::map<TrackKey, std::map<std::string, SegmentRange>> run_ranges_;
   std::map<std::string, std::optional<int>> run_hosts_;

@@ -7,7 +7,7 @@
 
 namespace playhead::sim {
 
-/// What the observers of one history share.
+/// What the observers of one thread share.
 struct CheckContext {
   void report_violation(const std::string& counter, std::string_view reason, const Json& evidence) {
     constexpr std::int64_t max_example_count = 5;
@@ -20,8 +20,9 @@ struct CheckContext {
   std::map<FilmId, FilmDescription> films;
   std::vector<Wait> waits;
   FaultTracker faults;
-  /// Every segment that any host has saved, and those of which each host must have an intact copy now.
+  /// Every segment that any host has saved.
   SegmentKeySet once_saved;
+  /// Those of which each host must have an intact copy now. The durability check maintains it.
   std::map<int, SegmentKeySet> intact_copies;
   std::map<std::string, std::int64_t> violation_counts{
       {"wrong_bytes", 0}, {"lost_segment", 0},  {"stale_served", 0}, {"placement_changed", 0},

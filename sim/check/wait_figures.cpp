@@ -1,3 +1,5 @@
+#include <unordered_map>
+
 #include "sim/check/observer.hpp"
 
 namespace playhead::sim {
@@ -143,11 +145,11 @@ class WaitFigures : public Observer {
   SegmentKeySet presaved_;
   /// By viewer. Their segments' stages are known only once the responses have ended.
   std::map<std::string, Json> streamed_waits_;
-  std::map<std::string, ViewingGeneration> latest_generations_;
+  std::unordered_map<std::string, ViewingGeneration> latest_generations_;
   /// When an owner first had a statement of each generation.
   std::map<ViewingGeneration, double> planning_times_;
   std::map<std::string, std::vector<double>> refusal_times_;
-  std::map<SegmentKey, StageEndTimes> segments_;
+  std::unordered_map<SegmentKey, StageEndTimes, KeyHash> segments_;
   std::vector<double> bare_transfers_s_;
   std::vector<double> machine_outages_s_;
 };

@@ -7,6 +7,14 @@ namespace playhead::sim {
 /// Returns whether a budgeted encoder makes `rendition`, and not a process that remuxes or extracts.
 inline bool is_transcode(const RenditionId& rendition) { return std::isdigit(rendition.value.front()) != 0; }
 
+/// Hashes a segment or track whose profile is empty, as that of an Event is.
+struct KeyHash {
+  std::size_t operator()(const TrackKey& track) const {
+    return std::hash<FilmId>()(track.film) + std::hash<RenditionId>()(track.rendition);
+  }
+  std::size_t operator()(const SegmentKey& key) const { return (*this)(key.track) + key.index.value; }
+};
+
 /// A view of one line of a history.
 struct Event {
   explicit Event(const Json& event_fields) : fields(event_fields), name(fields.at("event")), time(fields.at("time")) {}

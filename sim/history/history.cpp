@@ -25,7 +25,7 @@ Stream open_stream(const std::filesystem::path& path) {
 }
 
 std::vector<std::string> read_line_batch(std::istream& file) {
-  constexpr std::size_t batch_size = 1024;
+  constexpr std::size_t batch_size = 4096;
   std::vector<std::string> lines;
   for (std::string line; lines.size() < batch_size && std::getline(file, line);) {
     lines.push_back(line);
@@ -82,8 +82,8 @@ void Recorder::flush() {
   file_.flush();
 }
 
-void read_events(const std::filesystem::path& path, const std::function<void(Json&)>& visit,
-                 const LinePredicate& is_needed) {
+void read_event_batches(const std::filesystem::path& path, const std::function<void(std::span<Json>)>& visit,
+                        const LinePredicate& is_needed) {
   auto file = open_stream<std::ifstream>(path);
   const std::size_t max_batch_count = list_allowed_cpus().size();
   std::deque<std::future<std::vector<Json>>> batches;
@@ -95,9 +95,7 @@ void read_events(const std::filesystem::path& path, const std::function<void(Jso
       continue;
     }
     events = batches.front().get();
-    for (Json& event : events) {
-      visit(event);
-    }
+    visit(events);
     batches.pop_front();
   }
 }

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <functional>
 #include <mutex>
+#include <span>
 
 #include "core/json.hpp"
 
@@ -32,10 +33,16 @@ struct EventLog {
 
 using LinePredicate = std::function<bool(std::string_view)>;
 
-/// Calls `visit` for each event of the log at `path`. Other lines, such as a library's messages, are skipped. So are
-/// those that the thread-safe `is_needed` rejects, without being parsed.
-void read_events(const std::filesystem::path& path, const std::function<void(Json&)>& visit,
-                 const LinePredicate& is_needed = {});
+/// Calls `visit` for each batch of events of the log at `path`. Other lines, such as a library's messages, are skipped.
+/// So are those that the thread-safe `is_needed` rejects, without being parsed.
+void read_event_batches(const std::filesystem::path& path, const std::function<void(std::span<Json>)>& visit,
+                        const LinePredicate& is_needed = {});
+
+inline void read_events(const std::filesystem::path& path, const std::function<void(Json&)>& visit,
+                        const LinePredicate& is_needed = {}) {
+  read_event_batches(
+      path, [&visit](std::span<Json> events) { std::ranges::for_each(events, std::cref(visit)); }, is_needed);
+}
 
 /// Writes the events of `logs` in the order of their times. Each member whose name ends in "time" becomes relative to
 /// the Unix time `start_time_s`. Numbers are rounded to six decimals.
