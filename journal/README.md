@@ -33,6 +33,8 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [The slowest waits under faults](partitions.md)
 - [The fleet's health](fleet-health.md)
 - [Growing the fleet](scaling.md)
+- [The design target on real machines](target-runs.md)
+- [The first call to a host of another site](first-calls.md)
 - [A busy link](busy-link.md)
 - [Encrypting the calls between hosts](host-encryption.md)
 - [One event loop, and one transport for one host or many](event-loop-and-transport.md)
