@@ -78,7 +78,7 @@ the buffer is the player's choice, and was not tried.
 
 ## Over HTTP
 
-No fragment leaves the worker yet, so a viewer gains only the cheaper segment. `bench/cold_seeks.py` in 720p from H.264 and HEVC, on four EPYC cores of a machine that ran other cases
+At this point no fragment left the worker, so a viewer gained only the cheaper segment. `bench/cold_seeks.py` in 720p from H.264 and HEVC, on four EPYC cores of a machine that ran other cases
 beside it; one run, in alternation. The 1080p cases timed out. Milliseconds to the last byte, p50 / p99, which at these counts is about the maximum:
 
 | | Waits | All | Exact | Approximate | Switch | PSNR; kbit/s |
@@ -89,5 +89,4 @@ beside it; one run, in alternation. The 1080p cases timed out. Milliseconds to t
 
 In both builds, 13 of the 50 exact seeks were followed by a stall, of up to 0.5 s.
 
-Sending fragments needs, by reading: a worker message; the default audio before the video's end; verification of every read so far before each fragment; a call by key and offset
-that relays merge; and a response that confirms the generation for each chunk, and completes only if its bytes begin the saved segment.
+[The next entry](streamed-fragments.md) sends the fragments.
