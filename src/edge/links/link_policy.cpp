@@ -12,7 +12,8 @@ using enum LinkDecision::Action;
 constexpr Duration concurrency_window = 250ms;
 /// A player with a full buffer requests one or two entries at a time, up to this much later than they are due.
 constexpr Duration cadence_jitter = 500ms;
-constexpr Duration max_switch_delay = 3s;
+/// It is below the 2 s for which a viewer may wait beside an idle encoder.
+constexpr Duration max_switch_delay = 1500ms;
 /// For a request that may be a probe. It is below the hold of Apple's player.
 constexpr Duration max_duplicate_delay = 4500ms;
 /// The buffer that a switch keeps for the encoder's first segment and its transfer.
@@ -85,6 +86,11 @@ LinkDecision LinkPolicy::decide_request(Ticket ticket, TimePoint now) {
   }
   if (!request.is_saved && has_held_request() && !is_within_buffer(get_position_s(now), request.start_s)) {
     return {wait};
+  }
+  // What looked like a probe has replaced an entry in transit, so the player keeps its buffer.
+  if (relation == Relation::duplicate && !request.is_preview && !request.is_suspect &&
+      request.entry_end_s > received_end_s_) {
+    relation = Relation::continuation;
   }
   LinkDecision decision{.statement = accept_request(ticket, relation, now)};
   request.is_held = !request.is_saved;

@@ -307,24 +307,15 @@ Task<Bytes> PlainLinkAdapter::retry_until_deadline(const SegmentRequest& request
   }
 }
 
-bool PlainLinkAdapter::is_in_sought_interval(const SegmentRequest& request) {
-  const SegmentIndex index = request.key.index;
-  const SegmentIndex point = request.film->info.timeline.find_preceding_seek_point(index);
-  const std::optional<SegmentRange> since_seek = read_ranges_.find(request.id.key);
-  if (request.key.track.rendition != source_rendition) {
-    return since_seek && since_seek->begin == point;
-  }
-  // A request for an earlier keyframe interval is a seek too.
-  const bool continues = since_seek && index <= since_seek->end &&
-                         point >= request.film->info.timeline.find_preceding_seek_point(since_seek->end - 1);
-  const SegmentIndex sought = continues ? since_seek->begin : point;
-  read_ranges_.insert(request.id.key, {sought, index + 1}, 1);
-  return sought == point;
-}
-
 Task<Bytes> PlainLinkAdapter::steer_and_deliver(SegmentRequest request, bool is_preview) {
-  const FetchOptions options{.is_viewer_waiting = is_in_sought_interval(request)};
+  const FetchOptions options{.is_viewer_waiting =
+                                 sought_intervals_.record_request(request.id.key, request.film->info.timeline,
+                                                                  request.key.track.rendition, request.key.index)};
   const std::optional<Bytes> saved = co_await delivery_.fetch_saved_segment(request, options, {});
+  if (saved && request.disconnected.stop_requested()) {
+    // Beside an abandoned request, its replacement in another rendition would look like a probe.
+    co_return *saved;
+  }
   const auto [is_in_time, made] = co_await steering_.steer_request(request, {saved.has_value(), is_preview});
   if (saved || !is_in_time || !made.empty()) {
     co_return saved.value_or(made);

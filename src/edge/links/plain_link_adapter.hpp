@@ -2,6 +2,7 @@
 
 #include "edge/links/interval_progress.hpp"
 #include "edge/links/link_steering.hpp"
+#include "edge/links/sought_intervals.hpp"
 #include "edge/links/source_histories.hpp"
 #include "edge/viewing/segment_delivery.hpp"
 #include "media/source_segment.hpp"
@@ -110,8 +111,6 @@ class PlainLinkAdapter {
   Task<Bytes> deliver_admitted_part(SegmentRequest request, SegmentRange range, SourceFormat format);
   Task<Bytes> deliver_part(SegmentRequest request, SegmentRange range, SourceFormat format);
   Task<Bytes> retry_until_deadline(const SegmentRequest& request, TimePoint switch_refusal_time);
-  /// Returns whether the player probably has nothing to play, as far as this host has seen its requests of `source`.
-  bool is_in_sought_interval(const SegmentRequest& request);
   Task<Bytes> steer_and_deliver(SegmentRequest request, bool is_preview);
 
   EventLoop& loop_;
@@ -120,8 +119,7 @@ class PlainLinkAdapter {
   LinkSteering& steering_;
   IntervalProgress& progress_;
   SourceHistories source_histories_;
-  /// The segments of `source` that each link has requested in sequence since its latest seek.
-  LruCache<ViewerKey, SegmentRange> read_ranges_{20'000};
+  SoughtIntervals sought_intervals_;
   /// Each response in progress has a reference.
   std::shared_ptr<const void> response_token_ = std::make_shared<int>();
   bool is_video_held_ = false;

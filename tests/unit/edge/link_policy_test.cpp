@@ -188,6 +188,21 @@ TEST_F(LinkPolicyTest, AbandonedTransferIsReplacedAtOnce) {
   EXPECT_LE(fetch_segment("360p", 40).delay, 250ms);
 }
 
+TEST_F(LinkPolicyTest, SwitchThatJustFollowsThePlayersOwnRequestKeepsThePosition) {
+  play_segments("720p", 40);
+  fetch_segment("720p", 40);
+  advance_time(40ms);
+  EXPECT_LE(fetch_segment("360p", 40).delay, 4500ms);
+  EXPECT_EQ(statement->needed_from_s, 80);
+}
+
+TEST_F(LinkPolicyTest, HopWaitsUnderTwoSeconds) {
+  play_segments("720p", 40);
+  play_segments("360p", 1);
+  std::erase_if(saved, [](const auto& segment) { return segment.first.value == "720p"; });
+  EXPECT_THAT(fetch_segment("720p", 41).delay, testing::AllOf(testing::Gt(1s), testing::Le(1500ms)));
+}
+
 TEST_F(LinkPolicyTest, AbandonedIntervalOfSourceIsReplacedAtOnce) {
   for (int index = 0; index < 20; ++index) {
     fetch_segment("source", index);
