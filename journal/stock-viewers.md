@@ -41,3 +41,14 @@ stream continue only at its next entry. So it missed the returns from stray requ
 counts as the stream continuing. It refuses only probes: a real switch can arrive while the response for an interval is still requesting its segments.
 
 `evening-premiere` showed a gap in the checker instead. A playhead follows saved segments of another rendition after up to 10 s, and the checker allowed 2 s. It now accepts one late change for each switch.
+
+## At full cost on 12 machines
+
+| Finding in `evening-premiere` | Cause | Change |
+|---|---|---|
+| A skip in `source` waited 2.8 s | It went back into what the link had read, so it did not count as a seek, and queued behind full buffers | Only the latest interval continues a stream |
+| A switch was held for 3.1 s | It replaced a request sent 43 ms before, and so looked like a probe | An abandoned request is no longer reported. If the response has left by then, nothing tells the two apart, and the checker accepts the delay |
+| By reading: a hop could be held for 3 s | The promise allows 2 s beside an idle encoder | 1.5 s. The hopping players of the unit tests start the encoder exactly as often as before |
+| A seek in 720p waited 3.3 s | The simulated player fetched from the keyframe of `source`, its limit, although it was playing a transcode | It begins where its current rendition does, as real players do |
+
+A delay of 1.5 s for the second case let a probe through, because a player with a full buffer makes its next request after 2 s.

@@ -4,6 +4,9 @@ namespace playhead::sim {
 namespace {
 
 constexpr double max_starved_s = 2;
+/// A stock player's request that replaces one sent at most this long before looks like a probe, and may be delayed.
+constexpr double concurrency_window_s = 0.25;
+constexpr double max_probe_delay_s = 4.5;
 constexpr double sample_interval_s = 0.02;
 /// A player retries a refusal after 0.25 s.
 constexpr double refusal_lifetime_s = 0.5;
@@ -27,6 +30,8 @@ struct Interruption {
   std::optional<int> owner;
   /// Whether the film is kept, or its swarm has throughput to spare.
   bool has_spare_source = false;
+  /// Whether it is a stock player's switch that looks like a probe.
+  bool resembles_probe = false;
 };
 
 /// The refusals that one viewer got.
@@ -44,7 +49,11 @@ class CauseAnalysis {
  public:
   CauseAnalysis(const Interruption& interruption, const JobTracker& jobs, const Refusals& refusals,
                 const CheckContext& context)
-      : event_(interruption.fields), refusals_(refusals), context_(context), host_(interruption.planned_host) {
+      : event_(interruption.fields),
+        refusals_(refusals),
+        context_(context),
+        host_(interruption.planned_host),
+        resembles_probe_(interruption.resembles_probe) {
     const SegmentKey key = event_.get_segment();
     const SegmentRange needed{event_.fields.value("first_index", key.index), key.index + 1};
     own_jobs_ = jobs.list_track_jobs(key.track, {needed.begin - approach_segment_count, needed.end}, period_);
@@ -99,6 +108,9 @@ class CauseAnalysis {
         std::ranges::none_of(refusals_.expired_holds, [time](const auto& hold) { return hold.contains(time); })) {
       return "delivery";
     }
+    if (resembles_probe_ && time < period_.begin + max_probe_delay_s) {
+      return "probe_delay";
+    }
     if (std::ranges::count_if(host_jobs_, is_computing) >= context_.run.encoder_budget) {
       return "queued";
     }
@@ -138,6 +150,7 @@ class CauseAnalysis {
   std::optional<IntervalSet<std::int64_t>> download_ms_ =
       event_.fields.value("download_ms", std::optional<IntervalSet<std::int64_t>>());
   std::optional<int> host_;
+  bool resembles_probe_;
   /// From this time on, the segment only had to be saved and sent.
   double ready_time_ = infinite_time;
   std::vector<Job> own_jobs_;
@@ -159,6 +172,9 @@ class ProgressCheck : public Observer {
         refusals_[event.get("viewer_id")].failure_times.insert(event.time);
       }
     } else if (event.name == "statement") {
+      if (event.fields.contains("is_inferred")) {
+        stock_viewer_ids_.insert(event.get("viewer_id"));
+      }
       double& rate = playback_rates_[event.get_film()][event.get("viewer")];
       rate = std::max({rate, event.get<double>("rate"), 1.0});
     } else if (event.is_request("close") && event.is_success()) {
@@ -167,13 +183,15 @@ class ProgressCheck : public Observer {
       changed_swarms_.insert(event.get_film());
     } else if (event.is_refusal("hold_timeout") && event.fields.value("purpose", "") == "play") {
       refusals_[event.get("viewer_id")].expired_holds.push_back({event.get<double>("sent_time"), event.time});
+    } else if (event.is_refusal("cancelled") && event.fields.value("purpose", "") == "play") {
+      cancelled_requests_[event.get("viewer_id")] = {event.get<double>("sent_time"), event.get<SegmentIndex>("index")};
     } else if ((event.name == "wait" || event.name == "stall") &&
                event.time - event.get<double>("start_time") > max_starved_s) {
       const std::optional<int> run_host = jobs_.find_run_host(event.get_segment());
       const std::optional<int> owner = context.faults.find_owner(event.get_film());
       interruptions_.push_back({event.fields, context.once_saved.contains(event.get_segment()),
                                 run_host ? run_host : owner, owner,
-                                has_spare_source(context.films.at(event.get_film()))});
+                                has_spare_source(context.films.at(event.get_film())), resembles_probe(event)});
     }
   }
 
@@ -200,6 +218,13 @@ class ProgressCheck : public Observer {
   }
 
  private:
+  bool resembles_probe(const Event& wait) const {
+    const auto request = cancelled_requests_.find(wait.get("viewer_id"));
+    return wait.fields.value("kind", "") == "switch" && stock_viewer_ids_.contains(wait.get("viewer_id")) &&
+           request != cancelled_requests_.end() && request->second.second == wait.get<SegmentIndex>("index") &&
+           std::abs(wait.get<double>("start_time") - request->second.first) <= concurrency_window_s;
+  }
+
   bool has_spare_source(const FilmDescription& film) {
     double summed_rate = 0;
     for (const auto& [viewer, rate] : playback_rates_[film.film]) {
@@ -214,6 +239,9 @@ class ProgressCheck : public Observer {
   std::map<FilmId, std::map<std::string, double>> playback_rates_;
   std::set<FilmId> changed_swarms_;
   std::map<std::string, Refusals> refusals_;
+  std::set<std::string> stock_viewer_ids_;
+  /// The time at which each viewer sent its latest cancelled request for playback, and that request's index.
+  std::map<std::string, std::pair<double, SegmentIndex>> cancelled_requests_;
   std::vector<Interruption> interruptions_;
 };
 

@@ -167,12 +167,15 @@ void Player::switch_rendition(const Action& action) {
 }
 
 SegmentIndex Player::find_first_needed_segment(SegmentIndex index) const {
-  return rendition_.value == source_rendition_name ? film_.timeline.find_seek_point(index) : index;
+  return seek_rendition_.value_or(rendition_).value == source_rendition_name ? film_.timeline.find_seek_point(index)
+                                                                             : index;
 }
 
 void Player::begin_wait(const Action& action) {
   finish_wait(false);
   peak_buffer_s_ = 0;
+  const bool is_seek = action.type == ActionType::seek || action.type == ActionType::skip;
+  seek_rendition_ = is_seek ? selected_rendition_ : std::nullopt;
   selected_rendition_.reset();
   if (get_buffer_end().value < film_.timeline.get_segment_count()) {
     wait_.emplace(context_.loop, Json{{"kind", get_name(action.type)},

@@ -109,6 +109,8 @@ class Player {
   RenditionId requested_rendition_;
   /// That of a stock player's latest request.
   std::optional<RenditionId> selected_rendition_;
+  /// That in which a stock player has made its latest seek, which decides where it begins to fetch.
+  std::optional<RenditionId> seek_rendition_;
   std::optional<double> needed_from_s_;
   SegmentIndex current_index_;
   /// From `current_index_` on.

@@ -57,6 +57,21 @@ TEST_F(ProgressTest, ReportsAWaitWhileTheSlotsAreIdle) {
   EXPECT_EQ(get_slow_wait_counts(), Json({{"plan: starved", 1}}));
 }
 
+TEST_F(ProgressTest, AllowsTheDelayOfAStockSwitchOnlyIfItLooksLikeAProbe) {
+  const auto add_cancelled_request = [this](double sent_time, int index) {
+    add_request(sent_time, 10, {{"status", 0}, {"error", "cancelled"}, {"purpose", "play"}, {"index", index}});
+  };
+  add_long_wait({{"kind", "switch"}});
+  add_cancelled_request(9.9, 50);
+  EXPECT_EQ(count_starved(), 1);
+  add_statement(1, {{"is_inferred", true}});
+  EXPECT_EQ(count_starved(), 0);
+  add_cancelled_request(9.7, 50);
+  EXPECT_EQ(count_starved(), 1);
+  add_cancelled_request(9.9, 49);
+  EXPECT_EQ(count_starved(), 1);
+}
+
 TEST_F(ProgressTest, ReportsAStall) {
   add_event(15, "stall", {{"start_time", 10}, {"index", 50}, {"is_presaved", false}, {"is_switching", false}});
   EXPECT_EQ(count_starved(), 1);
