@@ -126,4 +126,4 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [Sanitizers and fuzzing](sanitizers-and-fuzzing.md)
 - [Checking a release beyond CI](release-checks.md)
 - [What the bug fixes cost together](cost-of-fixes.md)
-- [Figures of releases 0.1.0 and 0.2.0](earlier-figures.md)
+- [Figures of releases 0.1.0 to 0.3.0](earlier-figures.md)

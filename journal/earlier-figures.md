@@ -1,6 +1,6 @@
-# Figures of releases 0.1.0 and 0.2.0
+# Figures of releases 0.1.0 to 0.3.0
 
-These stood in the manual of 0.2.0, where "now" is that release. They are kept for comparisons.
+These stood in the manuals of earlier releases; "now" is 0.2.0. They are kept for comparisons.
 
 ## Against release 0.1.0
 
@@ -283,3 +283,16 @@ release 0.1.0 on the idle 32-core machine.
 
 With 200,000 segments in its store, a host serves the first 0.12 to 0.18 s after a restart, against a target of 2 s
 (`bench/store_restart.py`, three runs, warm page cache, the busy 32-core machine).
+
+## Release 0.3.0 against 0.1.0
+
+The two releases ran alternately on the 32-core machine, three runs each with the same seeds (`--playhead-binary`, `--playhead-directory`).
+All seeks are exact. A cell has the pooled p50 / p99, the p99 of each run, and the stalls of the worst run.
+
+| Workload | Waits each | 0.1.0 | 0.3.0 |
+|---|---|---|---|
+| Real clients, `synthetic` at 2x | 336 | 3.72 / 5.20; 5.48, 4.74, 4.94; 36% | 1.53 / 2.36; 2.46, 2.22, 2.22; 0.04% |
+| `seek-release-exact` | 370 | 4.25 / 10.98; 10.98, 8.61, 11.42; 2.0%; one unserved | 3.53 / 10.28; 8.63, 8.77, 11.34; 2.4% |
+| `seek-2x` | 368 | 1.57 / 2.71; 2.77, 2.53, 2.33; 0.77% | 1.60 / **2.90**; 2.92, 2.53, 2.65; 0.09% |
+
+On the evenly sending peers of `seek-2x`, the p99 is 0.2 s longer than in 0.1.0, and the stalls are a tenth.
