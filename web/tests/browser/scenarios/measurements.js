@@ -64,11 +64,12 @@ async function readSeekTimes(frameRate) {
     ([, text]) => (endS += Number(text)) > window.targetS,
   );
   const firstNumber = Math.floor(window.targetS * frameRate + 1e-3);
+  const segment = segments.find(({ name }) => name.includes(`/${index}.m4s`));
+  // A streamed response ends after the picture has begun to move.
+  const arrivalMs = segment.name.includes("stream=true") ? segment.responseStart : segment.responseEnd;
   return {
     total_ms: frames.find(({ number }) => number > firstNumber).expectedDisplayTime - window.clickedAtMs,
-    wait_ms:
-      segments.find(({ name }) => name.includes(`/${index}.m4s`)).responseEnd -
-      requests.find(({ name }) => name.endsWith("/playhead")).startTime,
+    wait_ms: arrivalMs - requests.find(({ name }) => name.endsWith("/playhead")).startTime,
     position_s: window.targetS,
     frame_error: frames[0].number - firstNumber,
   };
