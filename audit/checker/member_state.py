@@ -79,7 +79,7 @@ def check_positions(history: History) -> Iterator[Violation]:
 
 def is_device_lost(history: History, request: Json) -> bool:
     return (
-        "device" in request
+        "device_start" in request
         and request["status"] in (401, 403, 404)
         and may_be_lost(history, request["device_start"], request)
     )

@@ -119,7 +119,13 @@ class DeviceOwners:
         for host_url in self._random.sample(self._fleet.host_urls, len(self._fleet.host_urls)):
             if method == "remove":
                 url = f"{host_url}/v1/me/devices/{device_id}"
-                record = member.call_api("DELETE", url, kind="revoke", revoked_device=device_id)
+                record = member.call_api(
+                    "DELETE",
+                    url,
+                    kind="revoke",
+                    revoked_device=device_id,
+                    device_start=device.fleet.token_labels["device_start"],
+                )
             else:
                 body = {"member": name} if method == "member" else {"link": f"{host_url}{device.path}"}
                 labels = {"revoked_member": name} if method == "member" else {"revoked_device": device_id}
