@@ -126,6 +126,7 @@ class Host {
     swarm_->set_fleet_addresses({server_.get_address().to_string()});
     const auto hosts = std::views::keys(membership_.get_hosts());
     protect_host_addresses({hosts.begin(), hosts.end()});
+    rpc_.limit_background_rate(std::bind_front(&Edge::get_background_rate, &edge_));
     server_.start({.handle_request = std::bind_front(&Host::handle_request, this),
                    .allows_upload = std::bind_front(&Edge::allows_upload, &edge_),
                    .accept_upgrade = std::bind_front(&SocketRpc::accept_upgrade, &rpc_),

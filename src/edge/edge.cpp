@@ -253,6 +253,8 @@ Task<HttpResponse> Edge::resume_response(HttpRequest http, HttpResponse rest, st
   }
 }
 
+std::optional<std::int64_t> Edge::get_background_rate() const { return parts_->import_pacer.get_packet_rate(); }
+
 bool Edge::allows_upload(const HttpRequest& request) const {
   return !get_header(request.headers, "authorization").empty() &&
          verify_token(parts_->host.secrets, get_bearer_token(request)).role == Role::admin;

@@ -70,6 +70,8 @@ class Edge {
   /// Returns whether `request` has an admin token. Throws ErrorCode::unauthorized if its token is invalid.
   bool allows_upload(const HttpRequest& request) const;
   bool is_admin_request(const HttpRequest& request) const;
+  /// See ImportPacer::get_packet_rate().
+  std::optional<std::int64_t> get_background_rate() const;
 
   /// Returns once the responses that a stock player could not resume have ended. Call it before the drain, which stops
   /// the encoders.

@@ -32,6 +32,13 @@ class ImportPacer {
     }
   }
 
+  /// Returns the limit for the packets of all background transfers between hosts, or nullopt without viewers. It is a
+  /// twentieth above that of uploads, so that one which has been delayed catches up.
+  std::optional<std::int64_t> get_packet_rate() const {
+    const std::int64_t rate = options_.transfer_bytes_per_second;
+    return viewings_.get_viewings().empty() ? std::nullopt : std::optional(rate + rate / 20);
+  }
+
  private:
   static constexpr Duration film_interval = 250ms;
 

@@ -23,6 +23,7 @@ constexpr Duration handshake_timeout = 30s;
 constexpr auto tls_protocol_name = "playhead-tls";
 /// The kernel adds the measured round trip to it.
 constexpr Duration min_retransmission_timeout = 20ms;
+constexpr std::uint64_t unlimited_pacing_rate = UINT64_MAX;
 constexpr std::size_t max_queued_size = 64 * 1024 * 1024;
 
 }  // namespace
@@ -61,6 +62,13 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
     // The call fails while a host name is being resolved.
     return ::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
            info.tcpi_state == TCP_ESTABLISHED && info.tcpi_retransmits > 0;
+  }
+
+  void set_pacing_rate(std::uint64_t bytes_per_second) {
+    if (transport_ && std::exchange(pacing_rate_, bytes_per_second) != bytes_per_second) {
+      // It fails only if the socket has been closed.
+      ::setsockopt(socket_.native_handle(), SOL_SOCKET, SO_MAX_PACING_RATE, &pacing_rate_, sizeof(pacing_rate_));
+    }
   }
 
   bool send(RpcFrame frame) {
@@ -220,6 +228,7 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
   std::size_t queued_size_ = 0;
   Condition queue_drained_{loop_};
   bool is_stalled_ = false;
+  std::uint64_t pacing_rate_ = unlimited_pacing_rate;
 };
 
 RpcChannel::RpcChannel(EventLoop& loop, const HostId& host, const RpcHandshake& handshake, Callbacks callbacks)
@@ -236,6 +245,10 @@ RpcChannel::RpcChannel(EventLoop& loop, FileDescriptor socket, const HttpRequest
 RpcChannel::~RpcChannel() { stream_->close(); }
 
 bool RpcChannel::is_retransmitting() const { return stream_->is_retransmitting(); }
+
+void RpcChannel::set_pacing_rate(std::optional<std::int64_t> bytes_per_second) const {
+  stream_->set_pacing_rate(bytes_per_second ? *bytes_per_second : unlimited_pacing_rate);
+}
 
 Task<> RpcChannel::wait_until_sent(TimePoint deadline) const { return Stream::wait_until_sent(stream_, deadline); }
 

@@ -27,6 +27,8 @@ class RpcChannel {
 
   /// Returns whether the other machine has not acknowledged a packet that TCP has had to resend.
   bool is_retransmitting() const;
+  /// Makes the kernel space the packets, or with nullopt no longer. It has no effect before the connection is open.
+  void set_pacing_rate(std::optional<std::int64_t> bytes_per_second) const;
   /// Returns false, and drops `frame`, if the send queue is full.
   bool send(RpcFrame frame);
   /// Drops the request `call_id` if it awaits the handshake, and otherwise sends its cancellation.

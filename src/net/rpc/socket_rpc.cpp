@@ -53,6 +53,7 @@ class SocketRpc::OutgoingConnection {
 
   bool is_usable() const { return is_usable_; }
   bool is_connected() const { return is_connected_ && is_usable_; }
+  const RpcChannel& get_channel() const { return channel_; }
   bool is_idle() const { return pending_calls_.empty() && loop_.now() > last_call_time_ + outgoing_idle_timeout; }
 
   /// `turn` is released once the request has been sent. The call also ends if another task sets `reply`.
@@ -174,6 +175,9 @@ class SocketRpc::IncomingConnection : public std::enable_shared_from_this<Incomi
     if (stop.stop_requested() || !self->channel_) {
       co_return;
     }
+    if (turn) {
+      self->channel_->set_pacing_rate(self->rpc_.get_background_rate_());
+    }
     if (self->channel_->send(std::move(reply))) {
       release_when_sent(self->rpc_.get_loop(), *self->channel_, std::move(turn));
     } else {
@@ -234,6 +238,9 @@ Task<RpcMessage> SocketRpc::call_remote(HostId host, std::string method, RpcMess
         std::bind_front(&CallForwarder::on_connected, &forwarder_, host, options.traffic));
   }
   const std::shared_ptr connection = current;
+  if (turn) {
+    connection->get_channel().set_pacing_rate(get_background_rate_());
+  }
   const Future<RpcMessage> reply(get_loop());
   Subscription forwarded_call;
   if (const auto forwarding_host =

@@ -26,6 +26,11 @@ class SocketRpc : public RpcDispatcher {
   /// Authenticates later calls with the current secrets, and disconnects callers whose secret has been removed.
   void on_secrets_changed();
 
+  /// Returns the bytes per second at which a background payload is sent, or nullopt for no limit.
+  using RateLimit = std::function<std::optional<std::int64_t>()>;
+  /// Below the link's rate, such a payload builds no queue in front of viewers' packets; see journal/uploads.md.
+  void limit_background_rate(RateLimit get_rate) { get_background_rate_ = std::move(get_rate); }
+
  protected:
   Task<RpcMessage> call_remote(HostId host, std::string method, RpcMessage request, RpcCallOptions options) override;
 
@@ -39,6 +44,7 @@ class SocketRpc : public RpcDispatcher {
   RpcHandshake handshake_;
   CallForwarder forwarder_;
   Semaphore background_turns_;
+  RateLimit get_background_rate_ = [] { return std::nullopt; };
   /// A connection that has left this map lives until its pending calls have ended.
   std::map<std::pair<HostId, TrafficClass>, std::shared_ptr<OutgoingConnection>> outgoing_;
   std::list<std::shared_ptr<IncomingConnection>> incoming_;

@@ -105,6 +105,22 @@ TEST_F(SocketRpcTest, ReplyOvertakesTheRepliesToEarlierBackgroundCalls) {
   }
 }
 
+TEST_F(SocketRpcTest, BackgroundPayloadsKeepToTheirRateInBothDirections) {
+  const auto measure_echo = [this] {
+    const TimePoint start_time = loop.now();
+    run_until_complete(
+        loop, caller.call_untyped(callee.get_local_host(), "test.echo", {.payload = Bytes(std::string(4'000'000, 'x'))},
+                                  {.timeout = 1min, .traffic = TrafficClass::background}));
+    return loop.now() - start_time;
+  };
+  measure_echo();
+  for (SocketRpc* sender : {&caller, &callee}) {
+    sender->limit_background_rate([] { return 8'000'000; });
+    EXPECT_GT(measure_echo(), 300ms);
+    sender->limit_background_rate([] { return std::nullopt; });
+  }
+}
+
 TEST_F(SocketRpcTest, QueuedCallsDoNotEachWaitForTheOtherWorkOfABusyLoop) {
   call("test.echo");
   std::vector<Future<RpcMessage>> replies;
