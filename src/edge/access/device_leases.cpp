@@ -6,6 +6,7 @@ namespace {
 constexpr auto expiry_field = "token_expires_at_s";
 /// A site may issue a token for each request, so a lease may be shorter by this share of the grace period.
 constexpr double renewal_tolerance = 0.02;
+constexpr Duration minimum_renewal_interval = 1min;
 
 /// A record that was stored without `expiry_field` gives the time of the latest change of its devices.
 double find_token_expiry_s(const Fields& fields) {
@@ -26,9 +27,12 @@ void DeviceLeases::record_token_use(const TokenClaims& claims) {
     return;
   }
   const AccountId member = identify_member(claims, "");
-  const std::int64_t change_s = claims.expires_at_s - written_expiries_s_.find(member).value_or(0);
-  if (static_cast<double>(std::abs(change_s)) > renewal_tolerance * grace_period_s_) {
-    written_expiries_s_.insert(member, claims.expires_at_s, 1);
+  const double tolerance_s = renewal_tolerance * grace_period_s_;
+  const auto previous = renewals_.find(member);
+  // Another host may have written an earlier expiry since.
+  if (!previous || static_cast<double>(std::abs(claims.expires_at_s - previous->first)) > tolerance_s ||
+      loop_.now() > previous->second + std::max(from_seconds(tolerance_s), minimum_renewal_interval)) {
+    renewals_.insert(member, {claims.expires_at_s, loop_.now()}, 1);
     loop_.spawn(try_renew_lease(claims));
   }
 }
@@ -42,7 +46,7 @@ Task<> DeviceLeases::try_renew_lease(TokenClaims claims) {
   try {
     co_await renew_lease(claims);
   } catch (const Error& error) {
-    written_expiries_s_.erase(identify_member(claims, ""));
+    renewals_.erase(identify_member(claims, ""));
     log_debug("device_lease_not_renewed", {{"member", claims.subject}, {"reason", error.what()}});
   }
 }

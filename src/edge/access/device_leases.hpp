@@ -17,7 +17,8 @@ class DeviceLeases {
   DeviceLeases(EventLoop& loop, MemberStore& members, Duration grace_period)
       : loop_(loop), members_(members), grace_period_s_(to_seconds(grace_period)) {}
 
-  /// Calls renew_lease() in the background, unless the lease would hardly change or `claims` name no member.
+  /// Calls renew_lease() in the background, unless this host has recently written about the same expiry, or `claims`
+  /// name no member.
   void record_token_use(const TokenClaims& claims);
   /// `claims` are those of a member's own valid token. Throws ErrorCode::no_quorum.
   Task<> renew_lease(TokenClaims claims);
@@ -32,8 +33,9 @@ class DeviceLeases {
   EventLoop& loop_;
   MemberStore& members_;
   double grace_period_s_;
-  /// By member, the `exp` claim that this host has written last, and the Unix time of the expiry that it has read last.
-  LruCache<AccountId, std::int64_t> written_expiries_s_{10'000};
+  /// By member, the `exp` claim that this host has written last, and when.
+  LruCache<AccountId, std::pair<std::int64_t, TimePoint>> renewals_{10'000};
+  /// By member, the Unix time of the expiry that this host has read last.
   LruCache<AccountId, double> lease_expiries_s_{10'000};
   /// The holder of an expired device can cause any number of reads.
   Semaphore read_permits_{loop_, 8};

@@ -143,6 +143,19 @@ TEST_F(DevicesTest, DevicesStopAfterTheMembersLastTokenAndResumeWithTheNext) {
   EXPECT_EQ(try_token(1, browser), "ok");
 }
 
+TEST_F(DevicesTest, ATokenRenewsTheLeaseAgainAfterAShorterOneAtAnotherHost) {
+  options.device_grace_period = 0s;
+  start_hosts(2);
+  const Player player = add_player(ada);
+  ASSERT_EQ(try_token(1, ada), "ok");
+  cluster.time.advance(2min);
+  use_and_outlive_token();
+  ASSERT_EQ(try_player(1, player), "device_expired");
+  ASSERT_EQ(try_token(1, ada), "ok");
+  cluster.time.advance(1s);
+  EXPECT_EQ(try_player(1, player), "ok");
+}
+
 TEST_F(DevicesTest, DevicesOutlastAShortTokenByTheGracePeriod) {
   start_hosts(1);
   const Player player = add_player(ada);

@@ -36,7 +36,10 @@ const URL_LABELS: [keyof PlayerUrls, string][] = [
 /** The general texts for these codes speak of films. */
 function DeviceError({ error, texts }: { error?: PlayheadError; texts: Partial<Record<string, string>> }): JSX.Element {
   const forbidden = "This sign-in cannot change your devices. Use the link that the club sent you.";
-  return <ErrorMessage message={{ forbidden, ...texts }[error?.code ?? ""] ?? describeError(error)} />;
+  const catalogue_unavailable = "The club’s servers are being upgraded. Try again later.";
+  return (
+    <ErrorMessage message={{ forbidden, catalogue_unavailable, ...texts }[error?.code ?? ""] ?? describeError(error)} />
+  );
 }
 
 /** A code from a link is never approved without a press, because anyone can send such a link. */
