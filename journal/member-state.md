@@ -58,6 +58,29 @@ could have paired a device in the seconds before their revocation reached that h
 
 Pairings are in the memory of one host. A replicated code could be used once at each replica, and a fleet-wide rate limit would need a counter with consensus. Losing a code costs a TV one reload.
 
+## How long a device lasts
+
+A device first lasted until it was removed. So a token of one hour gave access for good, and a site that ends a membership by issuing no further token ended nothing.
+
+| Option | Verdict |
+|---|---|
+| The device ends with the token that added it | Safe, but it is the link that lasts a day again |
+| It works while the member has used a token that is still valid | With tokens of an hour, Kodi works for an hour after each visit to the site. It is `edge.device_grace_s = 0` |
+| A claim with which a site allows devices | Safe only by making the feature absent until the site is changed |
+| **The same as the second, plus 30 days** | A former member keeps a month at most, a current one opens the page monthly, and the URL never changes |
+
+A use of a member's own token writes its expiry in the background, without a read, once for each host and 14 hours. A device's request reads the record only when the
+expiry that its host knows has passed. An expired browser gets a 403 and not a 401, on which the page would forget its token.
+
+## Rolling upgrades
+
+Hosts of the previous release took part in the storage order and answered no call, so most shards had no quorum. The order now leaves them out, and the upgraded hosts are a fleet
+that grows from one. Such a host would accept a paired browser's token whatever had happened to the device. A key of its own for those tokens would have made the page sign out at
+such a host, so no device is added during the upgrade instead.
+
+The additional write above shifted the timing of a test and showed an older race: a call that a dead host refuses fails a moment before the probe that makes it suspected. A read then found
+the same six hosts, and gave up. It now waits up to 0.3 s for the order to change.
+
 ## A tree that can be scanned
 
 Players probe every media file of a share, and a probe looks like the start of playback. Real files would start a download for each film that is not kept. So every film is a `.strm` file, which Kodi and Infuse
@@ -87,6 +110,8 @@ A simulated player with buffers of 20 to 600 s, blocks of 0.5 to 8 s and pauses 
 - After the loss of a link's home, the player reads on from the end of its buffer, which looked like a seek: 118 s late in the test. The record now has the read position, and the next home continues from it.
 
 A burst of reads after a steady phase would reveal a forward seek within the cache. A faster network or a quiet scene causes the same burst, and a late position skips film, so that was not built.
+
+The position was first checked through the API alone. A browser resumed up to 15 s before it, to start at a keyframe, which with an estimate that is 2 to 6 s early missed the 10 s. That tolerance is now 5 s.
 
 ## The stream limit
 

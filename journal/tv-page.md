@@ -16,6 +16,9 @@ The rule cannot see options, such as `signal` of `addEventListener`, nor CSS. So
 Qt WebEngine 5.15 is Chromium 87. Debian has no Chromium 79. A selector with `:has()` invalidates its whole rule there, so the controls
 would never have hidden; `old_browsers.css` has the few rules that are needed.
 
+One run in Chromium 79.0.3945 itself, from the npm package `chrome-aws-lambda` 2.0.2, paired, played, switched, sought and went on to the next episode. It found
+two things that no lint rule sees: `fetch` rejects a `DELETE` with `keepalive`, so no viewing was closed, and flex containers have no `gap`. That build is not its makers' own, so no test depends on it.
+
 ## Arrow keys
 
 LRUD Spatial chooses the nearest control in a direction. The test, which has only arrow keys and Enter, found two dead ends in its first runs: Up from

@@ -51,16 +51,57 @@ The three changes were not measured separately. The likely cause of the memory i
 in its own malloc arena. On those four cores, which the command and three hosts shared with other work, the rate stayed at 36 to 57%
 of `cp`.
 
-A host with viewers paces transfers at 100 MB/s. At that rate the p99 of a seek rose from 720 to 776 ms (8%) for a transcode, and from
-100.4 to 110.4 ms (9.9%) in `source`, in one run of three alternations. The second has no margin. Unpaced uploads beside viewers
-were not measured.
+## Uploads beside viewers
+
+A host with viewers paces transfers at 100 MB/s. The first measurement had no limit on the links, and gave +8% for the p99 of a
+transcode and +9.9% in `source`. That hid the main cost. `bench/uploads.py` now limits what each host sends, with `htb` on loopback
+and a group id for each process, because a connection's source address does not identify its host there. On the idle machine, in ms:
+
+| Upload | Rate | 720p, p50 / p99 without; with (samples) | `source`, the same |
+|---|---|---|---|
+| Paced by part, links of 1 Gbit/s | 97 MB/s, 78% of the link | 398 / 542 (400); 436 / 625 (443) | 56 / 80 (612); 65 / 126 (696) |
+| Not paced, no limit | 301 and 313 MB/s, 42% and 79% of `cp` | 381 / 491 (86); 456 / 724 (151) | 54 / 76 (137); 63 / 99 (231) |
+| `cp` and `sync` beside the first | | 438 / 8,732 (91) | 56 / 2,590 (225) |
+
+So the pacing is needed, and at three times the rate `source` suffered less than behind a link. The owner sent each part of 8 MiB to the other
+copy at once, and viewers' packets waited behind it. The queue of the owner's link, sampled about 600 times with links of 200 Mbit/s and
+uploads paced at 20 MB/s:
+
+| Pacing | Queue in kB, p50 / p90 / p99 |
+|---|---|
+| Each part waits for its turn | 592 / 789 / 920 |
+| Each chunk of 1 MiB does | 0 / 526 / 721 |
+| And `SO_MAX_PACING_RATE` spaces the packets, at 105% of that rate | 0 / 0 / 0 |
+
+[A busy link](busy-link.md) rejected that option for viewers' connections, because BBR takes the paced rate for the path's. No viewer waits for a
+background connection. What remains is CPU time: an upload at 100 MB/s costs the hosts about half a core, and an encoder that uses all four loses that.
 
 ## What the large run found
 
 The import of 1,000 files and a film of 20 GB survived both kills, and was backed up. Its restore failed for one film of 841, the
 large one. The output had lost the cause, but 30 MB on three hosts of 100 MB showed one: a restored film counts as a repair, an owner
 defers a repair among nearly full hosts for 12 s, and the command gave up on space after 10 s. The owner now says that it defers.
-That run was not repeated. On one host in memory, 20 GB were then added in 24 s, backed up in 33 s and restored in 48 s, byte for byte.
+The repeated run passed: the import took 125 s, the backup 48 s and the restore 81 s.
+
+## Files that are not whole
+
+A copy that has stalled looks like any other file. The options:
+
+| Evidence | Verdict |
+|---|---|
+| The file has changed recently | Sonarr calls its hook the moment that a copy ends, and a stalled copy is old. Not used |
+| A process has it open for writing, by `F_SETLEASE` | NFS and SMB refuse the lease without a delegation, and a seeding client keeps its files open. Not used |
+| The indexer reports a truncation | One implementation, in the sandbox. But the film is listed and partly sent by then, and torrents must still play. Not built |
+| **The top-level headers declare more bytes** | A few reads, in the command and again in the page. MPEG-TS declares nothing |
+| **A piece has the hash of 4 MiB of zeros** | Finds allocated files, and the host sees it in the hashes that it gets anyway |
+
+## Two uploads at once
+
+Two hosts could each add one video under its own name. Removing the later film afterwards needs both hosts to see both, and the later in etcd's
+order may have the earlier timestamp. So the digest's first host in the rendezvous order remembers the first film for 10 s, and the other waits
+for the catalogue. If that host does not answer, the upload goes on: a duplicate is better than a refusal.
+
+The test that an upload is never announced found one way: a magnet link with the film's hash gave it that link's trackers. It is now refused.
 
 ## Metadata
 
@@ -68,6 +109,15 @@ Every host holds every record, so a record stores metadata only if its title doe
 hand: the regular expressions for release names would take seconds for 20,000 films. Stored films so have series and years without
 a migration. A poster is too large for the catalogue and irreplaceable, so it is neither there nor in the cache, but beside the
 torrent on the film's likely owners.
+
+A tree as people keep it showed what the names lacked: an episode without a season in `Season 2` collided with that of `Season 1`, editions in one
+directory lost their poster, and all daily episodes of a year had one title. `CD1` and `CD2` are episodes and not one film, because only the parts of a DVD can be joined bytewise.
+
+## Damage in a backup's own files
+
+A line with a flipped bit is often still JSON, and a list that is cut at a line's end has no invalid line at all. So a checksum for each line would not do,
+and rebuilding a manifest from `SHA256SUMS` would have to guess which file has which index. Each list and manifest has a second copy that ends with its SHA-256
+instead. The originals keep their form, so earlier backups restore as before. A restore that cannot read the revocations stops before the first film.
 
 ## A backup that cannot be overwritten by an accident
 

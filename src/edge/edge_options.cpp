@@ -26,7 +26,10 @@ void declare_settings(EdgeOptions& options, Settings& settings) {
         "How many saved segments after a requested one are copied into this host's cache.", 0, 16},
        {"edge.max_torrent_bytes", &options.max_torrent_bytes, "The size limit of a .torrent file.", 1},
        {"edge.transfer_bytes_per_second", &options.transfer_bytes_per_second,
-        "The rate of the uploads and backups that pass through a host while it has viewers.", 10'000'000},
+        "The rate of the uploads, backups and copies between hosts that a host sends while it has viewers. Keep it "
+        "below "
+        "the rate of the link.",
+        10'000'000},
        {"edge.max_viewings_per_token", &options.max_viewings_per_token,
         "How many open viewings of one member (a token's sub claim, or else the token) a host accepts.", 1},
        {"edge.max_streams_per_member", &options.max_streams_per_member,
