@@ -123,6 +123,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [Why a scaled run has a longer tail](scaled-runs.md)
 - [The independent audit](independent-review.md)
 - [What the audit could not see](audit-coverage.md)
+- [The audit of links, members, backups and sites](audit-of-links-and-members.md)
 - [Sanitizers and fuzzing](sanitizers-and-fuzzing.md)
 - [Checking a release beyond CI](release-checks.md)
 - [What the bug fixes cost together](cost-of-fixes.md)
