@@ -54,7 +54,7 @@ Presaver::Presaver(const Fleet& fleet, bool is_isolated, Recorder& recorder)
     hosts_[host->id] = host;
     infos.push_back({.id = host->id, .site = host->site});
   }
-  placement_ = HostPlacement(std::move(infos));
+  placement_ = HostPlacement(infos);
 }
 
 void Presaver::presave_film(const ViewedFilm& film, const ReferenceFilm& reference) const {
