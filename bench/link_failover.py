@@ -51,10 +51,12 @@ def start_fleet(environment: Environment, film: Path, nginx_address: str | None)
 
 
 @contextmanager
-def open_player(name: str, url: str, directory: Path) -> Iterator[Mpv | Vlc | Kodi | AdaptivePlayer]:
+def open_player(
+    name: str, url: str, directory: Path, buffer_s: float = BUFFER_S
+) -> Iterator[Mpv | Vlc | Kodi | AdaptivePlayer]:
     """Yield the player once playback has begun."""
     if name == "mpv":
-        with closing(Mpv(directory, [f"cache-secs={BUFFER_S}"])) as mpv:
+        with closing(Mpv(directory, [f"cache-secs={buffer_s}"])) as mpv:
             mpv.open_url(url, 0)
             yield mpv
     elif name == "vlc":
@@ -66,7 +68,7 @@ def open_player(name: str, url: str, directory: Path) -> Iterator[Mpv | Vlc | Ko
             kodi.open_url(url)
             yield kodi
     else:
-        with closing(AdaptivePlayer(name, url, BUFFER_S)) as player:
+        with closing(AdaptivePlayer(name, url, buffer_s)) as player:
             player.wait_until_playing()
             yield player
 
@@ -116,7 +118,7 @@ def measure_progress(player: Mpv | Vlc | Kodi | AdaptivePlayer, duration_s: floa
     }
 
 
-def run_once(film: Path, player_name: str, setup: str, kind: str, fault: str) -> None:
+def run_once(film: Path, buffer_s: float, player_name: str, setup: str, kind: str, fault: str) -> None:
     result: dict[str, Any] = {"player": player_name, "setup": setup, "link": kind, "fault": fault}
     with make_environment() as environment:
         address = find_free_address() if setup == "nginx" else None
@@ -125,7 +127,9 @@ def run_once(film: Path, player_name: str, setup: str, kind: str, fault: str) ->
             start_nginx(environment, address, *cluster.hosts, has_tls=False)
         nginx = environment.processes[-1] if address else None
         link = cluster.hosts[0].call_api("POST", "/v1/viewings", json={"film_id": film_id, kind: True})
-        with open_player(player_name, link.get("file_url") or link["playlist_url"], environment.directory) as player:
+        with open_player(
+            player_name, link.get("file_url") or link["playlist_url"], environment.directory, buffer_s
+        ) as player:
             time.sleep(PLAYBACK_BEFORE_FAULT_S)
             host = find_serving_host(cluster, nginx, link["viewing_id"])
             others = [other for other in cluster.hosts if other is not host]
@@ -145,13 +149,14 @@ def main() -> None:
     parser.add_argument("--links", nargs="+", choices=["plain", "original"], default=["plain", "original"])
     parser.add_argument("--faults", nargs="+", choices=["kill", "hang", "retire"], default=["kill", "hang", "retire"])
     parser.add_argument("--job-count", type=int, default=1, help="concurrent runs; each needs about a core")
+    parser.add_argument("--buffer-s", type=float, default=BUFFER_S, help="of hls.js, Shaka and mpv")
     options = parser.parse_args()
     subprocess.run("ip link set lo up".split(), check=True)
     cases = itertools.product(options.players, options.setups, options.links, options.faults)
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(options.job_count) as pool:
         film = make_sample_film(Path(directory, "film.mkv"), FILM_DURATION_S).path
         playable = [case for case in cases if case[0] not in COMMANDS or case[2] == "plain"]
-        list(pool.map(lambda case: run_once(film, *case), playable))
+        list(pool.map(lambda case: run_once(film, options.buffer_s, *case), playable))
 
 
 if __name__ == "__main__":
