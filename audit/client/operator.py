@@ -120,8 +120,8 @@ class Operator:
         failures = []
         while (result := self._run_command(self._fleet, *arguments))["exit_code"] != 0:
             failures.append(result)
-            if result["end"] > failures[0]["start"] + 10 * COMMAND_TIMEOUT_S:
-                raise TimeoutError(f"playhead {arguments} keeps failing: {result}")
+            if result["end"] > failures[0]["start"] + 2 * COMMAND_TIMEOUT_S:
+                raise TimeoutError(f"playhead {arguments} keeps failing, at first with {failures[:3]}")
             time.sleep(1)
         return result | {"failures": failures}
 
