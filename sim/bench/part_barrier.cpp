@@ -58,6 +58,7 @@ Task<std::vector<Json>> PartBarrier::exchange_values(std::string step, Json valu
   const Etcd::Page page =
       co_await etcd_->read_range(Etcd::KeyRange::from_prefix(step + "-values/"), split_.get_part_count());
   std::vector<Json> values;
+  values.reserve(page.entries.size());
   for (const EtcdEntry& entry : page.entries) {
     values.push_back(Json::parse(entry.value));
   }
