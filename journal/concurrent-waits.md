@@ -103,3 +103,7 @@ The unsaved films of `evening-release` for 40 hosts, seed 62003, with divisors 1
   Without churn, or with a tracker that answers every 5 s, it delivered seven; without delayed or bursty peers, no more than before. A peer with a large share had been replaced
   between indexing and the open, while `bench` keeps the host out of the swarm. Simulated peers have no PEX, so the tracker's 300 s hid its successor. Among
   the 63 peers of the unscaled film, one matters less.
+
+Admitting an established viewer's seek until the others take all of the swarm, instead of 80%, did not help. On three copies of the first film, one run each, the
+cold p95 was 93 s against 29 s, with six unserved waits against four, and stalls of 0.4% against 1.6%. Each seek discards up to 40 s of run-ahead, so six viewers need more than six times
+the bit rate. It was not kept.
