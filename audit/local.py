@@ -22,7 +22,7 @@ DEFAULT_PHASES = (
 )
 HOST_CONFIG = """
 log_level = "debug"
-encoder = {{ backend = "{encoder}", simulated_cost = "sleep", cores = 4 }}
+encoder = {{ backend = "{encoder}", simulated_cost = "sleep", cores = {core_count} }}
 swarm = {{ loopback_only = true, allowed_networks = ["{swarm_address}"] }}
 store = {{ quota_bytes = {quota_bytes} }}
 """
@@ -68,7 +68,9 @@ def record_run(arguments: argparse.Namespace, directory: Path, films: Path) -> N
     secret_path.write_text(os.urandom(32).hex())
     token = subprocess.check_output([program, "token", "--role", "admin", "--secret-file", secret_path], text=True)
     os.environ["PLAYHEAD_TOKEN"] = token.strip()
-    config_path.write_text(HOST_CONFIG.format(swarm_address=SWARM_ADDRESS, **vars(arguments)))
+    # The simulated encoder sleeps, but real ones share this machine's cores.
+    core_count = 4 if arguments.encoder == "simulated" else max(1, len(os.sched_getaffinity(0)) / arguments.host_count)
+    config_path.write_text(HOST_CONFIG.format(swarm_address=SWARM_ADDRESS, core_count=core_count, **vars(arguments)))
     etcd_url, addresses = f"http://{find_free_address()}", [find_free_address() for _ in range(arguments.host_count)]
     start_time = time.time() + SETUP_DURATION_S
     run = ["--start-time", start_time, "--phases", arguments.phases, "--seed", arguments.seed]

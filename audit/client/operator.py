@@ -10,6 +10,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass, replace
+from functools import partial
 from itertools import count
 from pathlib import Path
 
@@ -33,6 +34,14 @@ class OperatorOptions:
     secret_path: Path
     # A short Matroska file.
     uploaded_film: Path
+
+
+def read_file_with_retries(fleet: Fleet, film_id: str) -> bool:
+    """A restored film is refused until it has moved to the new host's encoder profile."""
+    deadline = fleet.transport.recorder.get_time() + READ_TIMEOUT_S
+    while not (is_complete := read_file(fleet, film_id)) and fleet.transport.recorder.get_time() < deadline:
+        time.sleep(RETRY_DELAY_S)
+    return is_complete
 
 
 class Operator:
@@ -93,15 +102,13 @@ class Operator:
             ):
                 time.sleep(RETRY_DELAY_S)
             result = self._run_command(fleet, "restore", self._directory / "backup")
-            for film_id in backup["films"]:
-                read_file(fleet, film_id)
+            with ThreadPoolExecutor() as pool:
+                list(pool.map(partial(read_file_with_retries, fleet), backup["films"]))
             probe_credentials(fleet)
         self._recorder.write_record("restore", backup=backup, **result)
 
     def _read_uploaded_film(self, film_id: str) -> None:
-        deadline = self._recorder.get_time() + READ_TIMEOUT_S
-        while not (is_complete := read_file(self._fleet, film_id)) and self._recorder.get_time() < deadline:
-            time.sleep(RETRY_DELAY_S)
+        is_complete = read_file_with_retries(self._fleet, film_id)
         self._recorder.write_record("uploaded_film_read", film=film_id, is_complete=is_complete)
 
     def _make_backup(self) -> Json:
