@@ -18,63 +18,86 @@ namespace playhead {
 namespace {
 
 constexpr Duration lease_time_to_live = 9s;
+constexpr double start_duration_s = 10;
+/// Each group has two issuers of tokens, as a fleet of this size would add.
+constexpr std::size_t hosts_per_group = 2 * TokenExchange::hosts_per_issuer;
 
-class UnconnectedRpc : public RpcDispatcher {
+/// Connects the hosts of one event loop without sockets.
+class GroupRpc : public RpcDispatcher {
  public:
-  using RpcDispatcher::RpcDispatcher;
+  using Group = std::map<HostId, GroupRpc*>;
+
+  GroupRpc(EventLoop& loop, const HostId& host, Group& group) : RpcDispatcher(loop, host), group_(group) {
+    group[host] = this;
+  }
 
  protected:
-  Task<RpcMessage> call_remote(HostId /*host*/, std::string /*method*/, RpcMessage /*request*/,
-                               RpcCallOptions /*options*/) override {
-    throw std::logic_error("a host of this benchmark knows no other host");
+  Task<RpcMessage> call_remote(HostId host, std::string method, RpcMessage request, RpcCallOptions options) override {
+    return start_task(get_loop(), group_.at(host)->dispatch(std::move(method), std::move(request), {get_local_host()}))
+        .get(get_loop().now() + options.timeout, options.stop);
   }
+
+ private:
+  Group& group_;
 };
+
+struct LoadOptions {
+  EtcdOptions etcd{.key_prefix = "/playhead/load/"};
+  std::size_t host_count = 3000;
+  bool has_own_logins = false;
+};
+
+HostInfo make_host(const HostId& id) { return {.id = id, .fleet_version = current_fleet_version}; }
 
 /// What each host asks of etcd itself. Only the relays ask more.
 struct EtcdUser {
-  EtcdUser(EventLoop& loop, const EtcdOptions& options, std::size_t index)
-      : rpc(loop, HostId(fmt::format("host-{}:8080", index))),
-        etcd(make_etcd_client(loop, options, index)),
-        hosts(loop, rpc, {.id = rpc.get_local_host(), .fleet_version = current_fleet_version}),
-        addresses(loop, options),
-        registration(loop, *etcd, hosts, lease_time_to_live, [this] { return write_roster_entry(); }) {}
+  EtcdUser(EventLoop& loop, const LoadOptions& options, const HostId& id, GroupRpc::Group& group)
+      : rpc(loop, id, group),
+        etcd(make_etcd_client(loop, options.etcd, 0)),
+        hosts(loop, rpc, make_host(id)),
+        addresses(loop, options.etcd),
+        registration(loop, *etcd, hosts, lease_time_to_live, [this] { return write_roster_entry(); }) {
+    hosts.set_assumed_fleet_size(options.host_count);
+    if (!options.has_own_logins) {
+      token_exchange.emplace(rpc, hosts, *etcd);
+    }
+  }
 
   Task<> write_roster_entry() const {
     const EtcdEntry entry = co_await etcd->read_key("roster/" + rpc.get_local_host().value);
     co_await etcd->write_key({.key = entry.key, .value = "member", .expected_revision = entry.revision});
   }
 
-  Task<> start(Duration delay) {
-    co_await rpc.get_loop().sleep_for(delay);
+  Task<> start() {
+    co_await rpc.get_loop().sleep_for(from_seconds(start_duration_s * rpc.get_loop().draw_uniform()));
     co_await registration.start();
     co_await addresses.follow_members(*etcd);
   }
 
-  UnconnectedRpc rpc;
+  GroupRpc rpc;
   std::unique_ptr<Etcd> etcd;
   HostDirectory hosts;
   EtcdAddresses addresses;
   HostRegistration registration;
+  std::optional<TokenExchange> token_exchange;
 };
 
-Task<std::string> fetch_token(Etcd& issuer, Etcd::TokenRequest request) {
-  try {
-    co_return co_await issuer.share_token(std::move(request));
-  } catch (const Error&) {
-    co_return "";
+/// Runs the hosts of one event loop. Each knows only the group's issuers.
+Task<> run_group(EventLoop& loop, LoadOptions options, std::size_t first_index,
+                 std::atomic<std::int64_t>& connected_count) {
+  std::vector<HostId> ids;
+  for (std::size_t index = first_index; index < std::min(first_index + hosts_per_group, options.host_count); ++index) {
+    ids.emplace_back(fmt::format("host-{}:8080", index));
   }
-}
-
-/// Runs the hosts of one event loop. The first is the issuer of their tokens, which they call without a network.
-Task<> run_group(EventLoop& loop, EtcdOptions options, std::size_t first_index, std::size_t host_count,
-                 bool shares_tokens, Duration start_duration, std::atomic<std::int64_t>& connected_count) {
+  std::vector<HostDirectory::Registration> issuers;
+  for (const HostId& id : RendezvousHash(ids).rank_hosts(TokenExchange::issuer_key, 2)) {
+    issuers.emplace_back(make_host(id));
+  }
+  GroupRpc::Group group;
   std::deque<EtcdUser> users;
-  for (std::size_t index = 0; index < host_count; ++index) {
-    EtcdUser& user = users.emplace_back(loop, options, first_index + index);
-    if (shares_tokens && index > 0) {
-      user.etcd->set_token_fetcher(std::bind_front(fetch_token, std::ref(*users.front().etcd)));
-    }
-    loop.spawn(user.start(from_seconds(to_seconds(start_duration) * loop.draw_uniform())));
+  for (const HostId& id : ids) {
+    users.emplace_back(loop, options, id, group).hosts.update_hosts(issuers, {});
+    loop.spawn(users.back().start());
   }
   for (std::int64_t previous_count = 0;; co_await loop.sleep_for(100ms)) {
     const std::int64_t count =
@@ -88,29 +111,23 @@ Task<> run_group(EventLoop& loop, EtcdOptions options, std::size_t first_index, 
 
 int main(int argument_count, char** arguments) try {
   using namespace playhead;  // NOLINT(google-build-using-namespace)
-  EtcdOptions options{.key_prefix = "/playhead/load/"};
-  std::size_t host_count = 3000;
-  bool has_own_logins = false;
-  double start_duration_s = 10;
+  LoadOptions options;
   CLI::App app;
-  app.add_option("--endpoint", options.endpoints)->required();
-  app.add_option("--user", options.user);
-  app.add_option("--password-file", options.password_file);
-  app.add_option("--host-count", host_count);
-  app.add_option("--start-duration-s", start_duration_s);
-  app.add_flag("--own-logins", has_own_logins, "Every host logs in itself.");
+  app.add_option("--endpoint", options.etcd.endpoints)->required();
+  app.add_option("--user", options.etcd.user);
+  app.add_option("--password-file", options.etcd.password_file);
+  app.add_option("--host-count", options.host_count);
+  app.add_flag("--own-logins", options.has_own_logins, "Every host logs in itself.");
   CLI11_PARSE(app, argument_count, arguments);
 
   set_log_level("off");
   raise_descriptor_limit();
   std::atomic<std::int64_t> connected_count = 0;
   std::vector<std::jthread> threads;
-  for (std::size_t first_index = 0; first_index < host_count; first_index += TokenExchange::hosts_per_issuer) {
+  for (std::size_t first_index = 0; first_index < options.host_count; first_index += hosts_per_group) {
     threads.emplace_back([&, first_index] {
       EventLoop loop(1);
-      run_until_complete(loop, run_group(loop, options, first_index,
-                                         std::min(TokenExchange::hosts_per_issuer, host_count - first_index),
-                                         !has_own_logins, from_seconds(start_duration_s), connected_count));
+      run_until_complete(loop, run_group(loop, options, first_index, connected_count));
     });
   }
   while (std::cout << connected_count << '\n' << std::flush) {

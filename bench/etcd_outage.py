@@ -15,7 +15,6 @@ from functools import partial
 from pathlib import Path
 
 import psutil
-from catalogue_scale import fill_etcd, make_record
 
 from harness import Cluster, Environment, Etcd, Host, send_request, wait_until
 from harness.etcd_proxy import enable_etcd_authentication
@@ -74,12 +73,8 @@ def run_benchmark(environment: Environment, arguments: argparse.Namespace) -> No
     password_file.write_text("host-password")
     config = {"cluster.etcd": [etcd.url], "cluster.etcd_user": "playhead", "cluster.etcd_password_file": password_file}
     cluster = Cluster(environment.start_process(etcd), config | {"log_level": "info"})
-    if arguments.films:
-        fill_etcd(cluster, make_record(environment), arguments.films)
     enable_etcd_authentication(["etcdctl", "--endpoints", etcd.url])
     cluster.hosts = [environment.start_host(cluster.config) for _ in range(arguments.processes)]
-    if arguments.films:
-        wait_until(lambda: cluster.list_events("catalogue_upgrade_finished"), "the conversion", TIMEOUT_S)
     film_id = cluster.hosts[0].call_api("POST", "/v1/films", json={"magnet": f"magnet:?xt=urn:btih:{1:040x}"})[
         "film_id"
     ]
@@ -119,7 +114,6 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--hosts", type=int, default=3000, help="the number of etcd's clients")
     parser.add_argument("--processes", type=int, default=20, help="how many of them are real hosts")
-    parser.add_argument("--films", type=int, default=0, help="the size of the catalogue")
     parser.add_argument("--repeats", type=int, default=3, help="the number of outages")
     parser.add_argument("--etcd-cores", help="the CPU list to which etcd is pinned")
     parser.add_argument("--own-logins", action="store_true", help="the clients of etcd-load share no tokens")

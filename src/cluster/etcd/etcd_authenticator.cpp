@@ -12,6 +12,8 @@ namespace {
 
 /// etcd's default bcrypt cost takes about 70 ms, so two cores serve the logins of 3,000 hosts within this time.
 constexpr Duration login_timeout = 120s;
+/// An overloaded etcd times out at random, so a token is blamed only while other reads are fast.
+constexpr Duration control_read_timeout = 1s;
 
 }  // namespace
 
@@ -79,7 +81,12 @@ Task<> EtcdAuthenticator::log_in(std::size_t endpoint_index) {
 }
 
 void EtcdAuthenticator::start_token_check(std::size_t endpoint_index) {
-  if (!token_.empty() && (!token_check_ || token_check_->is_ready())) {
+  if (!token_.empty() && (!token_check_ || token_check_->is_ready()) && loop_.now() >= next_check_time_) {
+    // The checks of a whole fleet must not add to the overload that has caused its timeouts.
+    if (loop_.now() > next_check_time_ + max_check_interval) {
+      check_backoff_.reset();
+    }
+    next_check_time_ = loop_.now() + check_backoff_.take_delay(loop_);
     token_check_ = start_task(loop_, check_token(endpoint_index, token_));
   }
 }
@@ -94,10 +101,10 @@ Task<> EtcdAuthenticator::check_token(std::size_t endpoint_index, std::string to
 }
 
 Task<bool> EtcdAuthenticator::is_read_answered(std::size_t endpoint_index, std::string token) {
-  const Json range = {{"key", encode_base64(options_.key_prefix)}};
+  const Json range = {{"key", encode_base64(options_.key_prefix)}, {"serializable", true}};
   try {
     co_await http_.send(make_etcd_request(options_.endpoints[endpoint_index], "kv/range", range, token),
-                        etcd_request_timeout);
+                        token.empty() ? control_read_timeout : etcd_request_timeout);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::timeout) {
       throw;

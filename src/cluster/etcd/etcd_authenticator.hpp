@@ -29,6 +29,8 @@ class EtcdAuthenticator {
   void start_token_check(std::size_t endpoint_index);
 
  private:
+  static constexpr Duration max_check_interval = 10s;
+
   struct Login {
     std::optional<Future<>> result;
     TimePoint retry_time = TimePoint::min();
@@ -38,7 +40,7 @@ class EtcdAuthenticator {
   Task<> acquire_token(std::size_t endpoint_index);
   Task<> log_in(std::size_t endpoint_index);
   Task<> check_token(std::size_t endpoint_index, std::string token);
-  /// Returns whether a read gets any response within the timeout, and throws if its connection fails.
+  /// Returns whether a read gets any response in time, and throws if its connection fails.
   Task<bool> is_read_answered(std::size_t endpoint_index, std::string token);
 
   EventLoop& loop_;
@@ -51,6 +53,8 @@ class EtcdAuthenticator {
   /// By endpoint.
   std::vector<Login> logins_;
   std::optional<Future<>> token_check_;
+  TimePoint next_check_time_ = loop_.now();
+  ExponentialBackoff check_backoff_{4s, max_check_interval};
 };
 
 }  // namespace playhead

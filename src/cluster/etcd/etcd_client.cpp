@@ -161,7 +161,10 @@ class EtcdClient : public Etcd {
     }
     authenticator_.discard_token(request.refused_token);
     // This replaces a token that etcd no longer accepts.
-    co_await read_key("token-check");
+    if (!token_validation_ || token_validation_->is_ready()) {
+      token_validation_ = start_task(loop_, read_key("token-check"));
+    }
+    co_await token_validation_->get();
     co_return co_await authenticator_.get_token(session_->endpoint_index);
   }
 
@@ -304,6 +307,7 @@ class EtcdClient : public Etcd {
   HttpClient http_;
   EtcdAuthenticator authenticator_;
   LeaseRenewer renewer_{options_.tls};
+  std::optional<Future<EtcdEntry>> token_validation_;
   bool is_status_forbidden_ = false;
   std::shared_ptr<Session> session_;
 };

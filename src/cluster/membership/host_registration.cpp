@@ -1,14 +1,17 @@
 #include "cluster/membership/host_registration.hpp"
 
 #include "cluster/membership/change_follower.hpp"
-#include "core/exponential_backoff.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
 
 namespace playhead {
 namespace {
 
-constexpr Duration key_check_interval = 8s;
+constexpr Duration min_key_check_interval = 8s;
+/// Limits a fleet to 100 checks a second. The relays also tell a host that its key is missing.
+constexpr Duration key_check_interval_per_host = 10ms;
+/// With shorter delays, the retries of a large fleet queue at a slow etcd until all of them time out.
+constexpr Duration retry_delay_per_host = 1ms;
 
 prometheus::Gauge& get_connection_gauge() {
   return get_gauge("playhead_cluster_etcd_connected", "1 while etcd renews this host's lease and is not full.");
@@ -53,12 +56,12 @@ bool HostRegistration::is_stable() const {
 }
 
 Task<> HostRegistration::renew_periodically() {
-  ExponentialBackoff backoff(time_to_live_ / 18, time_to_live_ / 9);
   while (!is_revoked_) {
-    if (is_connected()) {
-      backoff.reset();
-    }
-    co_await loop_.sleep_for(is_connected() ? time_to_live_ / 3 : backoff.take_delay(loop_));
+    const Duration retry_delay =
+        std::clamp(retry_delay_per_host * get_host_count(), time_to_live_ / 9, time_to_live_ / 3);
+    // The jitter keeps hosts that have failed together from retrying together.
+    co_await loop_.sleep_for(is_connected() ? time_to_live_ / 3
+                                            : from_seconds(to_seconds(retry_delay) * (1 - loop_.draw_uniform() / 2)));
     const Subscription lock = co_await mutex_.acquire();
     co_await renew_registration();
   }
@@ -75,6 +78,8 @@ Task<> HostRegistration::renew_registration() {
       lease_ = co_await etcd_.grant_lease(time_to_live_);
     }
     const HostInfo& host = hosts_.get_local_host();
+    const Duration key_check_interval =
+        std::max(min_key_check_interval, key_check_interval_per_host * get_host_count());
     // etcd renews a lease even for a client that may no longer use any key.
     if (is_written_ && (!is_connected() || loop_.now() >= last_key_check_time_ + key_check_interval)) {
       is_written_ = (co_await etcd_.read_key(get_host_key(host.id))).revision != 0;

@@ -27,6 +27,7 @@ class HostRegistration {
  private:
   Task<> renew_periodically();
   Task<> renew_registration();
+  std::int64_t get_host_count() const { return static_cast<std::int64_t>(hosts_.get_fleet_size()); }
   bool has_missed_renewal() const { return loop_.now() - last_renewal_time_ > time_to_live_ * 2 / 3; }
   void record_failure(std::string_view reason);
 

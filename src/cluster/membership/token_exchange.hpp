@@ -10,13 +10,16 @@ namespace playhead {
 class TokenExchange {
  public:
   static constexpr std::size_t hosts_per_issuer = 200;
+  /// The issuers are the first hosts in the rendezvous order of this key.
+  static constexpr std::string_view issuer_key = "etcd-token";
 
   TokenExchange(Rpc& rpc, HostDirectory& hosts, Etcd& etcd);
 
  private:
-  /// Returns an empty string if this host should log in itself.
+  /// Returns an empty string if this host should log in itself, and throws if it should try again later.
   Task<std::string> fetch_token(Etcd::TokenRequest request);
 
+  EventLoop& loop_;
   HostDirectory& hosts_;
 };
 
