@@ -125,4 +125,22 @@ Task<CopySurvey> survey_copies(const LibraryContext& context, LibraryFilm& film,
   co_return surveyor.summarize(was_kept, host_count);
 }
 
+std::uint64_t compute_hosts_digest(const LibraryContext& context, const LibraryFilm& film) {
+  const HostDirectory& directory = context.hosts;
+  std::vector<HostId> hosts = directory.rank_with_held_hosts(film.id.value, candidate_host_count);
+  std::ranges::copy(directory.rank_reachable_storage_hosts(film.id.value, candidate_host_count),
+                    std::back_inserter(hosts));
+  std::ranges::copy(std::views::keys(film.copies), std::back_inserter(hosts));
+  hosts.push_back(directory.get_local_host().id);
+  Json states = {std::min(directory.get_fleet_size(), 2 * candidate_host_count), directory.is_fleet_size_known()};
+  for (const HostId& host : hosts) {
+    const auto info = directory.get_hosts().find(host);
+    states.push_back(info == directory.get_hosts().end()
+                         ? Json(host)
+                         : Json{host, directory.get_incarnation(host), directory.is_reachable(host),
+                                info->second.is_draining, info->second.is_sick});
+  }
+  return compute_checksum(dump_json(states));
+}
+
 }  // namespace playhead

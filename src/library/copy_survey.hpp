@@ -25,4 +25,8 @@ struct CopySurvey {
 /// answer that changes the film's chunks is announced at once, so a reader waits only for the first.
 Task<CopySurvey> survey_copies(const LibraryContext& context, LibraryFilm& film, bool was_kept, std::size_t host_count);
 
+/// Returns a digest of the states of the hosts that may hold the film. A change of membership that leaves it equal does
+/// not concern the film, as most do not in a large fleet.
+std::uint64_t compute_hosts_digest(const LibraryContext& context, const LibraryFilm& film);
+
 }  // namespace playhead

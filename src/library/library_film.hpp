@@ -107,6 +107,8 @@ struct LibraryFilm {
   ProfileId track_profile;
   /// When the torrent was last loaded successfully.
   TimePoint torrent_load_time;
+  /// The result of compute_hosts_digest() when the latest check began.
+  std::uint64_t hosts_digest = 0;
   CheckState check_state = CheckState::idle;
   ExponentialBackoff retry_backoff{1s, 10min};
   Subscription retry_timer;

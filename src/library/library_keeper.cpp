@@ -1,5 +1,6 @@
 #include "library/library_keeper.hpp"
 
+#include "library/copy_survey.hpp"
 #include "library/film_check.hpp"
 
 namespace playhead {
@@ -212,6 +213,7 @@ void LibraryKeeper::handle_film_change(const FilmId& film) {
   const auto record = context_.catalogue.find_summary(film);
   if (!record || record->keep == false) {
     // Another film may fit into the space.
+    full_sweep_time_ = loop_.now();
     request_sweep();
   }
   const std::optional<SourceId> previous_source = films_.contains(film) ? films_.at(film)->source : std::nullopt;
@@ -232,11 +234,19 @@ void LibraryKeeper::handle_membership_change() {
       for (const auto& [id, film] : films_) {
         if (!film->copies.empty()) {
           update_status(*film);
-          request_check(*film, false);
+          if (is_check_outdated(*film)) {
+            request_check(*film, false);
+          }
         }
       }
     });
   }
+}
+
+bool LibraryKeeper::is_check_outdated(const LibraryFilm& film) const {
+  const auto record = context_.catalogue.find_summary(film.id);
+  return !record || film.status.has_value() != context_.is_owned(*record) ||
+         film.hosts_digest != compute_hosts_digest(context_, film);
 }
 
 bool LibraryKeeper::awaits_pieces(const FilmId& film) const {
@@ -298,18 +308,26 @@ Task<> LibraryKeeper::sweep_catalogue() {
   };
   while (true) {
     is_sweep_due_ = false;
+    const bool is_full = loop_.now() >= full_sweep_time_;
+    if (is_full) {
+      full_sweep_time_ = loop_.now() + context_.options.check_interval;
+    }
     // The views of other owners' films that nobody has open, and that no check is about to adopt.
     std::erase_if(films_, [](const auto& entry) {
       return !entry.second->status && !entry.second->is_check_due() && entry.second.use_count() == 1;
     });
     for (const FilmId& film : co_await context_.select_films(needs_check)) {
-      if (const auto record = context_.catalogue.find_summary(film); record && needs_check(*record)) {
+      if (const auto record = context_.catalogue.find_summary(film);
+          record && needs_check(*record) && (is_full || is_check_outdated(*get_film(film)))) {
         co_await check_film(get_film(film));
         co_await loop_.sleep_for(delay_per_check);
       }
     }
+    if (is_full && !is_sweep_due_) {
+      full_sweep_time_ = loop_.now() + context_.options.check_interval;
+    }
     if (!is_sweep_due_) {
-      co_await sweep_requested_.wait(loop_.now() + context_.options.check_interval);
+      co_await sweep_requested_.wait(full_sweep_time_);
     }
     co_await loop_.sleep_for(1s + (is_sweep_due_ ? context_.get_batch_delay() : 200ms));
   }
@@ -320,6 +338,7 @@ Task<> LibraryKeeper::check_film(std::shared_ptr<LibraryFilm> film) {
     co_return;
   }
   film->check_state = CheckState::running;
+  film->hosts_digest = compute_hosts_digest(context_, *film);
   const bool was_deferred = std::exchange(film->placement_state, PlacementState::attempted) == PlacementState::deferred;
   const auto record = context_.catalogue.find_summary(film->id);
   const bool needs_survey = film->open_count > 0 || (record && context_.is_owned(*record));

@@ -76,6 +76,8 @@ class LibraryKeeper final : public Library {
   void forget_film(const FilmId& film);
   void handle_film_change(const FilmId& film);
   void handle_membership_change();
+  /// Returns whether the film's owner or its hosts have changed since its last check.
+  bool is_check_outdated(const LibraryFilm& film) const;
   Task<FilmLocation> locate_film(FilmId film);
 
   void request_check(LibraryFilm& film, bool is_urgent);
@@ -101,6 +103,8 @@ class LibraryKeeper final : public Library {
   Condition check_requested_{loop_};
   Condition check_ended_{loop_};
   bool is_sweep_due_ = false;
+  /// An earlier sweep checks only the films for which is_check_outdated().
+  TimePoint full_sweep_time_ = TimePoint::min();
   Condition sweep_requested_{loop_};
   CallbackList<const std::shared_ptr<LibraryFilm>&> check_callbacks_;
   Subscription membership_timer_;

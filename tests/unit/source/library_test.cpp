@@ -1,5 +1,7 @@
 #include <ranges>
 
+#include "core/metrics.hpp"
+#include "library/library_protocol.hpp"
 #include "library_fleet.hpp"
 
 namespace playhead {
@@ -45,6 +47,27 @@ TEST_F(LibraryTest, KeepsAFilmWithItsSubtitleFilesOnTheFirstHostsOfItsOrder) {
       EXPECT_THAT(find_copies(key), testing::UnorderedElementsAreArray(rank_hosts(film).data(), copy_count));
     }
   }
+}
+
+TEST_F(LibraryTest, LossOfAHostCausesASurveyOnlyIfItMayHoldTheFilm) {
+  options.check_interval = 1h;
+  start_hosts(40);
+  const FilmId film = add_film(source_chunk_size);
+  ASSERT_TRUE(wait_for_state(film, SourceState::kept));
+  time.advance(10s);
+  const std::vector<int> ranking = rank_hosts(film);
+  const auto& survey_calls = get_counter("playhead_rpc_calls_total", "Calls that this host has served.",
+                                         {{"method", describe_copy_method.name}});
+  const double initial_count = survey_calls.Value();
+
+  kill_host(ranking.back());
+  time.advance(10s);
+  EXPECT_EQ(survey_calls.Value(), initial_count);
+
+  kill_host(ranking.at(1));
+  time.advance(10s);
+  EXPECT_GT(survey_calls.Value(), initial_count);
+  EXPECT_EQ(count_copies(film).first, 3);
 }
 
 TEST_F(LibraryTest, OwnerReadsAKeptFilmWithNoMessageAndNoSwarm) {
