@@ -57,7 +57,10 @@ void FleetAddresses::start_resolution() {
       boost::system::error_code error;
       const IpAddress numeric_address = boost::asio::ip::make_address(authority.host, error);
       if (error) {
-        names_.push_back(authority);
+        if (ports_by_name_[authority.host].insert(authority.port).second &&
+            std::ranges::count(new_names_, authority.host) == 0) {
+          new_names_.push_back(authority.host);
+        }
       } else if (numeric_endpoints_.insert(normalize_endpoint(numeric_address, authority.port)).second) {
         has_unpublished_change_ = true;
       }
@@ -66,7 +69,7 @@ void FleetAddresses::start_resolution() {
     }
   }
   publish_endpoints();
-  if (!names_.empty() && resolved_name_count_ == 0) {
+  if (!ports_by_name_.empty() && !std::exchange(is_refreshing_, true)) {
     loop_.supervise("swarm.refresh_fleet_addresses", [this] { return refresh_periodically(); });
   }
   if (resolution_ && !resolution_->is_ready()) {
@@ -88,9 +91,11 @@ Task<> FleetAddresses::resolve() {
 }
 
 Task<> FleetAddresses::resolve_new_names() {
-  while (resolved_name_count_ < names_.size()) {
+  while (!new_names_.empty()) {
+    const std::string name = std::move(new_names_.front());
+    new_names_.pop_front();
     try {
-      co_await resolve_name(names_[resolved_name_count_++]);
+      co_await resolve_name(name);
     } catch (const Error& error) {
       report_failure("fleet_addresses_unresolved", error);
     }
@@ -100,7 +105,7 @@ Task<> FleetAddresses::resolve_new_names() {
 Task<> FleetAddresses::refresh_periodically() {
   while (true) {
     co_await loop_.sleep_for(refresh_interval);
-    for (const HostAndPort& name : std::vector(names_)) {
+    for (const std::string& name : std::views::keys(ports_by_name_)) {
       try {
         co_await resolve_name(name);
       } catch (const Error& error) {
@@ -111,17 +116,17 @@ Task<> FleetAddresses::refresh_periodically() {
   }
 }
 
-Task<> FleetAddresses::resolve_name(HostAndPort name) {
-  const std::vector<IpAddress> addresses = co_await run_blocking(loop_, [&] { return look_up_name_(name.host); });
-  std::map<Endpoint, TimePoint>& times = answer_times_[name.host];
+Task<> FleetAddresses::resolve_name(std::string name) {
+  const std::vector<IpAddress> addresses = co_await run_blocking(loop_, [&] { return look_up_name_(name); });
+  std::map<Endpoint, TimePoint>& times = answer_times_[name];
   for (const IpAddress& address : addresses) {
-    if (times.insert_or_assign(normalize_endpoint(address, name.port), loop_.now()).second) {
-      has_unpublished_change_ = true;
+    for (const std::uint16_t port : ports_by_name_.at(name)) {
+      if (times.insert_or_assign(normalize_endpoint(address, port), loop_.now()).second) {
+        has_unpublished_change_ = true;
+      }
     }
   }
-  const auto has_expired = [&](const auto& entry) {
-    return entry.first.port() == name.port && entry.second + omitted_endpoint_lifetime < loop_.now();
-  };
+  const auto has_expired = [&](const auto& entry) { return entry.second + omitted_endpoint_lifetime < loop_.now(); };
   if (std::erase_if(times, has_expired) > 0) {
     has_unpublished_change_ = true;
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 
@@ -28,7 +29,7 @@ class FleetAddresses {
   void start_resolution();
   Task<> resolve_new_names();
   Task<> refresh_periodically();
-  Task<> resolve_name(HostAndPort name);
+  Task<> resolve_name(std::string name);
   /// Calls `on_change_` if the endpoints have changed.
   void publish_endpoints();
 
@@ -37,10 +38,11 @@ class FleetAddresses {
   NameLookup look_up_name_;
   std::set<std::string> addresses_;
   std::vector<std::string> new_addresses_;
-  /// The addresses whose host is not numeric.
-  std::vector<HostAndPort> names_;
-  /// The number of `names_` whose first lookup has begun.
-  std::size_t resolved_name_count_ = 0;
+  /// The hosts that are not numeric, each with its ports. One lookup serves all of those.
+  std::map<std::string, std::set<std::uint16_t>> ports_by_name_;
+  /// The names with a port for which no lookup has begun.
+  std::deque<std::string> new_names_;
+  bool is_refreshing_ = false;
   std::set<Endpoint> numeric_endpoints_;
   /// By name, when each endpoint was last in an answer.
   std::map<std::string, std::map<Endpoint, TimePoint>> answer_times_;

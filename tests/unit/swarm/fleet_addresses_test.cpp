@@ -20,7 +20,8 @@ struct FleetAddressesTest : testing::Test {
     std::ranges::transform(published, std::back_inserter(endpoints), &format_endpoint);
   }
 
-  std::vector<IpAddress> look_up_name(const std::string& /*name*/) const {
+  std::vector<IpAddress> look_up_name(const std::string& /*name*/) {
+    ++lookup_count;
     EXPECT_THAT(endpoints, testing::Contains("127.0.0.1:8080")) << "a numeric address has waited for a lookup";
     if (answer.empty()) {
       throw Error(ErrorCode::host_unreachable, "no answer");
@@ -31,11 +32,20 @@ struct FleetAddressesTest : testing::Test {
   VirtualTime time;
   EventLoop& loop = time.add_loop();
   std::string answer;
+  int lookup_count = 0;
   std::vector<std::string> endpoints;
   FleetAddresses addresses{loop, std::bind_front(&FleetAddressesTest::record_endpoints, this),
                            std::bind_front(&FleetAddressesTest::look_up_name, this)};
   Subscription shutdown{[this] { loop.shut_down(); }};
 };
+
+TEST_F(FleetAddressesTest, OneLookupServesAllPortsOfAName) {
+  answer = "127.0.0.2";
+  addresses.set_addresses({"etcd.test:7001"});
+  start_resolution();
+  EXPECT_THAT(endpoints, ElementsAre("127.0.0.1:8080", "127.0.0.2:7000", "127.0.0.2:7001"));
+  EXPECT_EQ(lookup_count, 1);
+}
 
 TEST_F(FleetAddressesTest, FollowsAChangedRecordAndForgetsThePreviousAddressLater) {
   answer = "127.0.0.2";
