@@ -12,7 +12,8 @@ namespace {
 /// From the digest of the caller's whole copy, and whether the callee should join that copy, to the digests of the
 /// callee's shards. They are null if the copies are equal.
 using CompareMethod = RpcMethod<std::pair<std::uint64_t, bool>, std::optional<ShardedMap::Digests>>;
-using ReadShardMethod = RpcMethod<std::size_t, Bytes>;
+/// From a shard's index and the digests of the caller's items in it, to the callee's other items.
+using ReadShardMethod = RpcMethod<WithPayload<std::size_t>, Bytes>;
 constexpr Duration compare_timeout = 1800ms;
 constexpr Duration shard_timeout = 5s;
 constexpr std::size_t gossip_peer_count = 2;
@@ -20,6 +21,7 @@ constexpr std::size_t gossip_peer_count = 2;
 constexpr std::size_t max_gossip_peer_count = 16;
 /// A relay can miss a write that reuses a revision of a restored etcd, so copies are also compared while etcd works.
 constexpr Duration verification_interval = 1min;
+constexpr Duration max_delivery_gap = 2s;
 constexpr std::size_t prefix_page_size = 50;
 /// Every host may find that etcd lacks the same keys. These limit the whole fleet to 1,000 writes a second.
 constexpr Duration publication_delay_per_host = 20ms;
@@ -66,9 +68,10 @@ ReplicatedMap::ReplicatedMap(const ReplicationContext& context, const std::strin
                          }
                          return is_equal ? std::nullopt : std::optional(copy_.get_digests());
                        });
-  rpc_.register_method(ReadShardMethod{read_method_name_.c_str()}, [this](std::size_t index, const RpcContext&) {
-    return ShardedMap::encode_shard(copy_.get_shards().at(index));
-  });
+  rpc_.register_method(
+      ReadShardMethod{read_method_name_.c_str()}, [this](const WithPayload<std::size_t>& request, const RpcContext&) {
+        return ShardedMap::encode_shard(copy_.select_other_items(request.body, request.payload.view()));
+      });
 }
 
 std::optional<std::string> ReplicatedMap::find_value(std::string_view key) const {
@@ -152,6 +155,9 @@ void ReplicatedMap::apply_batch(const ChangeBatch& batch) {
   std::ranges::for_each(batch.entries, std::bind_front(&ReplicatedMap::apply_entry, this));
   copy_.set_cursor(batch.cursor);
   is_catching_up_ = batch.has_more;
+  if (!batch.entries.empty()) {
+    changes_received_at_ = loop_.now();
+  }
   if (!batch.has_more) {
     confirmed_at_ = std::max(confirmed_at_, batch.confirmed_at);
     publication_needed_.notify_all();
@@ -272,8 +278,9 @@ Task<> ReplicatedMap::copy_shards(HostId peer, ShardedMap::Digests digests, std:
       lock = co_await transfer_mutex_.acquire();
     }
     if (is_needed()) {
-      const Bytes shard = co_await rpc_.call(peer, ReadShardMethod{read_method_name_.c_str()}, index,
-                                             {shard_timeout, stop, TrafficClass::bulk});
+      const Bytes shard =
+          co_await rpc_.call(peer, ReadShardMethod{read_method_name_.c_str()},
+                             {index, copy_.encode_item_digests(index)}, {shard_timeout, stop, TrafficClass::bulk});
       for (const auto& [key, item] : ShardedMap::decode_shard(shard.view())) {
         merge_value(key, item.value.get());
       }
@@ -325,7 +332,9 @@ Task<> ReplicatedMap::gossip_periodically(std::function<bool()> is_etcd_current)
   for (TimePoint last_round_at = loop_.now();;) {
     co_await loop_.sleep_for(topic_.probe_interval);
     const bool is_due = loop_.now() >= last_round_at + verification_interval;
-    if (is_due || !is_etcd_current() || (has_publication_failed_ && !unpublished_keys_.empty())) {
+    // While the relay delivers changes, copies differ only by its delay, and comparing them would add to an overload.
+    const bool is_receiving = loop_.now() < changes_received_at_ + max_delivery_gap;
+    if (is_due || (!is_receiving && !is_etcd_current()) || (has_publication_failed_ && !unpublished_keys_.empty())) {
       peer_count = is_due || peer_confirmed_at_ >= last_round_at ? gossip_peer_count
                                                                  : std::min(2 * peer_count, max_gossip_peer_count);
       last_round_at = loop_.now();

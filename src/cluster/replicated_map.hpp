@@ -134,6 +134,7 @@ class ReplicatedMap {
   bool has_publication_failed_ = false;
   Condition publication_needed_{loop_};
   TimePoint confirmed_at_ = TimePoint::min();
+  TimePoint changes_received_at_ = TimePoint::min();
   TimePoint peer_confirmed_at_ = TimePoint::min();
   /// Serializes the writes of a host that runs alone.
   Semaphore write_mutex_{loop_, 1};

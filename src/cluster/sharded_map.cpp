@@ -1,6 +1,9 @@
 #include "cluster/sharded_map.hpp"
 
 #include <ranges>
+#include <unordered_set>
+
+#include <boost/endian/buffers.hpp>
 
 #include "core/hash.hpp"
 #include "core/scope_exit.hpp"
@@ -16,7 +19,12 @@ constexpr Duration save_delay_per_byte = 20us;
 constexpr Duration save_burst_duration = 16s;
 
 std::uint64_t compute_digest(std::string_view key, const SharedText& value) {
-  return compute_checksum(value.get(), compute_checksum(key));
+  return compute_checksum(key, value.get_checksum());
+}
+
+std::string encode_digest(std::string_view key, const SharedText& value) {
+  const boost::endian::little_uint64_buf_t digest(compute_digest(key, value));
+  return {digest.data(), digest.data() + sizeof digest};
 }
 
 }  // namespace
@@ -90,14 +98,31 @@ const ShardedMap::Item* ShardedMap::find_item(std::string_view key) const {
   return found == shard.end() ? nullptr : &found->second;
 }
 
+Bytes ShardedMap::encode_item_digests(std::size_t shard_index) const {
+  std::string digests;
+  for (const auto& [key, item] : shards_.at(shard_index)) {
+    digests += encode_digest(key, item.value);
+  }
+  return Bytes(std::move(digests));
+}
+
+ShardedMap::Shard ShardedMap::select_other_items(std::size_t shard_index, std::string_view item_digests) const {
+  std::unordered_set<std::string_view> known_digests;
+  for (std::size_t offset = 0; offset < item_digests.size(); offset += sizeof(std::uint64_t)) {
+    known_digests.insert(item_digests.substr(offset, sizeof(std::uint64_t)));
+  }
+  Shard items;
+  std::ranges::copy_if(shards_.at(shard_index), std::inserter(items, items.end()), [&](const auto& entry) {
+    return !known_digests.contains(encode_digest(entry.first, entry.second.value));
+  });
+  return items;
+}
+
 void ShardedMap::set_item(const std::string& key, Item item) {
   const std::size_t shard_index = get_shard_index(key);
   const auto [stored, is_new] = shards_[shard_index].try_emplace(key);
   if (is_new || stored->second != item) {
-    if (is_new || stored->second.value != item.value) {
-      digests_[shard_index] ^=
-          compute_digest(key, item.value) ^ (is_new ? 0 : compute_digest(key, stored->second.value));
-    }
+    digests_[shard_index] ^= compute_digest(key, item.value) ^ (is_new ? 0 : compute_digest(key, stored->second.value));
     stored->second = std::move(item);
     dirty_shards_.insert(shard_index);
     request_save();

@@ -41,6 +41,10 @@ class ShardedMap {
   const Item* find_item(std::string_view key) const;
   const std::array<Shard, shard_count>& get_shards() const { return shards_; }
   const Digests& get_digests() const { return digests_; }
+  /// Returns a digest of each item of a shard, for select_other_items() on another host.
+  Bytes encode_item_digests(std::size_t shard_index) const;
+  /// Returns the items of a shard that are not among `item_digests`.
+  Shard select_other_items(std::size_t shard_index, std::string_view item_digests) const;
   /// Returns whether a shard's file was damaged or unreadable at the start.
   bool had_damaged_shard() const { return had_damaged_shard_; }
 

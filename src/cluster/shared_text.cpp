@@ -3,6 +3,7 @@
 #define ZLIB_CONST
 #include <zlib.h>
 
+#include "core/hash.hpp"
 #include "core/scope_exit.hpp"
 
 namespace playhead {
@@ -62,7 +63,9 @@ std::string expand_text(std::string_view content, std::size_t size) {
 }  // namespace
 
 SharedText::SharedText(std::string_view text)
-    : content_(text.size() < min_compressed_size ? std::string(text) : compress_text(text)), size_(text.size()) {}
+    : content_(text.size() < min_compressed_size ? std::string(text) : compress_text(text)),
+      size_(text.size()),
+      checksum_(text.empty() ? 0 : compute_checksum(text)) {}
 
 std::string SharedText::get() const {
   return size_ < min_compressed_size ? content_.get() : expand_text(content_.get(), size_);

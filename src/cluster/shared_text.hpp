@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 #include <boost/flyweight.hpp>
@@ -15,12 +16,14 @@ class SharedText {
 
   std::string get() const;
   std::size_t size() const { return size_; }
+  std::uint64_t get_checksum() const { return checksum_; }
 
   bool operator==(const SharedText&) const = default;
 
  private:
   boost::flyweight<std::string, boost::flyweights::hashed_factory<std::hash<std::string>>> content_;
   std::size_t size_ = 0;
+  std::uint64_t checksum_ = 0;
 };
 
 }  // namespace playhead

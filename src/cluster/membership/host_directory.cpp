@@ -16,6 +16,10 @@ constexpr Duration slow_call_threshold = 1s;
 /// overload its replicas with pings (journal/segment-homes.md).
 constexpr Duration monitoring_delay_per_host = 1ms;
 
+/// Every host logs every loss, so of a burst only the first are warnings.
+constexpr std::int64_t max_loss_warning_count = 16;
+constexpr Duration loss_burst_gap = 10s;
+
 std::uint64_t compute_id_checksum(const HostInfo* host) { return compute_checksum(host->id.value); }
 
 }  // namespace
@@ -154,14 +158,24 @@ void HostDirectory::remove_host(const HostId& host) {
     outages_.hold_host(
         {.info = hosts_.at(host), .release_time = loop_.now() + SiteOutages::classification_delay, .is_lost = is_lost});
     if (is_lost) {
-      lost_hosts_.insert(host);
-      log_warning("host_lost", {{"host", host}});
+      add_lost_host(host);
       loss_callbacks_.notify(host);
     }
   }
   absent_hosts_.insert(host);
   erase_host(host);
   incarnations_.erase(host);
+}
+
+void HostDirectory::add_lost_host(const HostId& host) {
+  lost_hosts_.insert(host);
+  recent_loss_count_ =
+      std::exchange(last_loss_time_, loop_.now()) + loss_burst_gap < loop_.now() ? 1 : recent_loss_count_ + 1;
+  if (recent_loss_count_ <= max_loss_warning_count) {
+    log_warning("host_lost", {{"host", host}});
+  } else {
+    log_debug("host_lost", {{"host", host}});
+  }
 }
 
 void HostDirectory::record_return(const HostId& host) {
@@ -191,8 +205,7 @@ void HostDirectory::forget_lost_host(const HostId& host) {
 }
 
 void HostDirectory::record_lost_host(const HostId& host, std::size_t known_size) {
-  lost_hosts_.insert(host);
-  log_warning("host_lost", {{"host", host}});
+  add_lost_host(host);
   fleet_size_ = std::max({fleet_size_, known_size, get_peak_fleet_size()});
   update_fleet_size(0);
   publish_lost_host_count();

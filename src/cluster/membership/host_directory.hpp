@@ -165,6 +165,7 @@ class HostDirectory : public Membership {
   void erase_host(const HostId& host);
   void update_local_host(const std::function<void(HostInfo&)>& modify);
   void remove_host(const HostId& host);
+  void add_lost_host(const HostId& host);
   void record_return(const HostId& host);
   /// If the result outlives the slow-call threshold, monitors `host` and requests `stop` when it is suspected.
   Subscription monitor_slow_call(const HostId& host, const std::stop_source& stop);
@@ -183,6 +184,8 @@ class HostDirectory : public Membership {
   CallbackList<const std::set<HostId>&> host_callbacks_;
   std::map<HostId, std::int64_t> incarnations_;
   std::set<HostId> lost_hosts_;
+  std::int64_t recent_loss_count_ = 0;
+  TimePoint last_loss_time_ = TimePoint::min();
   CallbackList<const HostId&> loss_callbacks_;
   std::size_t fleet_size_ = 1;
   std::optional<std::size_t> assumed_fleet_size_ = 0;
