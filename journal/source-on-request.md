@@ -71,6 +71,33 @@ bytes read, and the HDR tail is not in the worker's parsing. The host's part has
 The event loop takes over half of the proxy's time, so it is the next limit. The floor is about 0.001: one read, one checksum, the
 worker's 0.0006 and one send.
 
+## The tail of a seek
+
+The 99th percentile of 300 seeks is the fourth slowest, and a host has four workers. Each stretch of 64 segments belonged to one worker and one holder, so
+a viewer's first seeks each reached a worker that had to open the film and touch its memory. The timing of a worker alone had left that out. A profile of
+300 seeks also showed 2,200 page faults for each in three workers and almost none in the fourth, which depended on whether glibc trimmed its heap.
+
+| Option | Verdict |
+|---|---|
+| Open the film in every worker of every holder when a viewing opens | Up to twelve openings of 65 ms for an MP4 film that may be watched for a minute. Not built |
+| An MP4 reader of our own | It would make opening cheap, but repeats libavformat's handling of edit lists. Not built |
+| **A seek takes a worker that has the film open, and an edge stays with one holder** | Chosen. The stretch's own worker opens the film for a later segment, for which nobody waits. Only a film's first request still pays |
+| **The remux workers keep freed memory** | Chosen. It costs up to 64 MiB in each |
+| Not zeroing the block cache's buffers | Kept, but the profile's share of `memset` did not fall, so that time is elsewhere |
+
+2160p HDR in Matroska on one host, three alternating runs of 300 seeks at a load of 72 to 115, so only the CPU figures are precise. They are the allocator's gain:
+
+| | Before | After |
+|---|---|---|
+| Page faults in the workers, per seek | 1,700, 1,965, 632 | 4, 4, 4 |
+| The workers' CPU time per seek, ms | 13.7, 14.5, 10.7 | 8.2, 8.4, 8.1 |
+| The host's, ms | 11.1, 10.9, 11.3 | 10.5, 10.9, 10.5 |
+| First byte, p50 / p99, ms | 28 / 59, 28 / 61, 21 / 48 | 21 / 44, 20 / 33, 21 / 46 |
+
+What remains is mostly copying. A segment of 5 MB is copied eight times before its first byte is sent: from the page cache, into and out of shared memory, into
+the block cache, into packets, into the segment, and through shared memory again. Three of those could go: the block cache could keep the received buffers, the worker could
+write the segment into shared memory, and the host could read into it. At about 10 GB/s the eight take 4 ms, and five would take 2.5.
+
 ## What changes for the promises
 
 "No segment is served before it is saved" now reads "or logged as made on request", for `source` and alternate audio only. Both
