@@ -81,6 +81,26 @@ there was none, where fd916d25 still had 14. Chromium showed no gap of over 50 m
 
 So pre-roll is unchanged. Only a start at a seek point, or on a prepared segment, avoids it.
 
+## In a fleet
+
+The simulator's viewers with and without `stream=true`, side by side on four cores of a loaded machine; scaled, seed 77001, one run each. Seconds, p50 / p99 (count):
+
+| | Cold, whole | Cold, streamed | Stalled, whole / streamed | Proxy CPU, whole / streamed |
+|---|---|---|---|---|
+| `seek-storm` with a kept film | 0.38 / 0.94 (416) | 0.03 / 0.44 (409) | 0 / 0 | 36.0 / 39.6 |
+| `evening-library`, six hosts | 0.01 / 0.51 (31) | 0.01 / 0.57 (31) | 0 / 0 | 46.8 / 46.0 |
+| `seek-storm` from its swarm | 1.28 / 1.89 (600) | 1.27 / 1.82 (600) | 12.3 / 0.2 | 37.4 / 37.7 |
+| `busy-host`, kept, at 1.5 times the cost | 5.9 / 32 (105) | 7.7 / 25 (104) | 1.3 / 1.7 | 4.7 / 5.6 |
+| `scattered-host`, the same | 20 / 164 (28) | 26 / 100 (28) | 26 / 79 | 6.0 / 7.1 |
+
+- No cold wait of the storm from its swarm was streamed. Its streamed run had four `starved` opens: with six fleets on those cores, four hosts began their first job
+  together after 2.3 s. The same run alone had no violation.
+- The last two hosts are overloaded, and refusals decide their waits. Every stall of `scattered-host` was during a switch, and none in the segment that ended a wait.
+- `evening-overload` saturated the four cores, and both variants had dozens of violations, so it shows nothing. Its stalls were 735 and 1,682 s, four fifths of them in
+  `source` or saved segments. Whether streaming adds stalls in an overloaded fleet is therefore not measured.
+- By reading: a run that is throttled during a wait keeps the wait's priority for that job. A viewer who begins to play on its fragments ends that, and so can stall within the
+  segment instead of after it.
+
 ## The player
 
 A streamed response is no measurement of the link, so the player asks for one only within 2 s of the playhead. A manual switch discards the old buffer once the new
