@@ -42,6 +42,9 @@ file or a minute after the first write, by when the previous hosts have sent the
 A read returns after five of six replies, because two hosts have each confirmed write. In a smaller fleet it waits for all: a host that returns with an old
 disk would otherwise answer itself first.
 
+A write first needed two of the *reachable* sites, so a site that was cut off confirmed writes alone, and a device that it had added was unknown to the others. The independent audit
+found that. With three sites, reads and writes now need two. With two, that would stop both whenever one is silent.
+
 Shrinking is the dangerous direction. Hosts that stop together may have all three copies, so a stopping host refuses further writes and makes sure that two staying hosts have each shard. In
 a rolling restart that is only an exchange of digests.
 
@@ -130,3 +133,6 @@ page after a rename took (300 requests each):
 | Above 5,000 films, the previous index answers while a timer rebuilds it (with 2,000 members) | 21 ms | 44 ms |
 
 The guess that sorting was most of the rebuild was wrong. Ignoring other changes does nothing in this case, but spares every host a rebuild for each change of the library.
+
+Two listings had maxima of 102 and 104 ms. Formatting WebDAV's dates with `strftime`, and computing a link's size once, took its p50 from 44 to 28 ms. Decoding a record without
+its prefix, instead of renaming each key, took that of a member with 5,000 films from 46 to 41 ms. Both are single runs under different loads, so the second gain may be noise.

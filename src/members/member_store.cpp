@@ -172,7 +172,8 @@ Task<MemberStore::ReadReplies> MemberStore::read_from_first_hosts(FieldQuery que
     }
     ReadReplies replies = co_await call_hosts(loop_, hosts_, targets, read_fields_method, query,
                                               get_call_options(query.prefix.empty()), is_sufficient);
-    if (replies.size() >= std::max(targets.size() - 1, get_quorum_size(query.shard))) {
+    const auto hosts = std::views::keys(replies);
+    if (replies.size() + 1 >= targets.size() && is_quorum(query.shard, {hosts.begin(), hosts.end()}, {})) {
       co_return replies;
     }
     failed_targets = targets;
@@ -206,8 +207,7 @@ Task<Timestamp> MemberStore::replicate_update(WithPayload<FieldUpdate> update) {
     }
     const auto is_confirmed = [&](const std::map<HostId, Timestamp>& replies) {
       const auto hosts = std::views::keys(replies);
-      return replies.size() >= get_quorum_size(shard) &&
-             count_sites({hosts.begin(), hosts.end()}) >= std::min(count_sites(targets), 2UL);
+      return is_quorum(shard, {hosts.begin(), hosts.end()}, targets);
     };
     const auto replies = co_await call_hosts(loop_, hosts_, targets, join_fields_method, update,
                                              get_call_options(update.body.is_established), is_confirmed);
@@ -218,8 +218,13 @@ Task<Timestamp> MemberStore::replicate_update(WithPayload<FieldUpdate> update) {
   }
 }
 
-std::size_t MemberStore::get_quorum_size(int shard) const {
-  return rank_registered_member_hosts(hosts_, shard, 2).size();
+bool MemberStore::is_quorum(int shard, const std::vector<HostId>& hosts,
+                            const std::vector<HostId>& write_targets) const {
+  const std::vector<HostId> replicas = rank_registered_member_hosts(hosts_, shard, member_replica_count);
+  // Of two sites, either carries on alone. Of three, one that is alone may only be cut off from the others.
+  const bool has_three_sites = hosts_.are_labels_applied() && count_sites(replicas) == member_replica_count;
+  return hosts.size() >= std::min(replicas.size(), 2UL) &&
+         count_sites(hosts) >= (has_three_sites ? 2 : std::min(count_sites(write_targets), 2UL));
 }
 
 std::size_t MemberStore::count_sites(const std::vector<HostId>& hosts) const {

@@ -42,7 +42,8 @@ class MemberStore {
   bool may_lack_shards() const;
   /// Returns the latest timestamp that the hosts have for the keys of `update`.
   Task<Timestamp> replicate_update(WithPayload<FieldUpdate> update);
-  std::size_t get_quorum_size(int shard) const;
+  /// Returns whether the replies of `hosts` suffice. `write_targets` is empty for a read.
+  bool is_quorum(int shard, const std::vector<HostId>& hosts, const std::vector<HostId>& write_targets) const;
   std::size_t count_sites(const std::vector<HostId>& hosts) const;
 
   Task<WithPayload<bool>> serve_read(FieldQuery query);

@@ -209,6 +209,25 @@ TEST_F(MemberStoreTest, AnIsolatedHostConfirmsNoWriteAndAnswersNoRead) {
   EXPECT_EQ(read(0, "ada"), "3");
 }
 
+TEST_F(MemberStoreTest, OneOfThreeSitesConfirmsNoWriteAndAnswersNoRead) {
+  site_count = 3;
+  grow_to(6);
+  write(0, "ada", 1);
+  time.advance(write_back_time);
+  for (const int inside : {0, 3}) {
+    for (const int outside : {1, 2, 4, 5}) {
+      network.set_link_blocked(get_host_id(inside), get_host_id(outside), true);
+      network.set_link_blocked(get_host_id(outside), get_host_id(inside), true);
+    }
+  }
+  write(1, "ada", 2);
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    EXPECT_THROW(write(0, "ada", 3), Error);
+    EXPECT_THROW(read(0, "ada"), Error);
+  }
+  EXPECT_EQ(read(2, "ada"), "2");
+}
+
 TEST_F(MemberStoreTest, ARecordWhoseHostsAreAllLostIsUnavailableAndNotEmpty) {
   grow_to(6);
   write(0, "ada", 1);
