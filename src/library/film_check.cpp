@@ -29,9 +29,10 @@ Task<> mark_failed(Catalogue& catalogue, std::shared_ptr<const FilmSummary> reco
 }
 
 Task<> load_files(const LibraryContext& context, LibraryFilm& film, std::shared_ptr<const FilmSummary> record) {
-  // An upload chooses the film's files before indexing, which then reads them from the library.
-  const bool is_indexed = record->state == FilmState::ready || record->was_kept ||
-                          (record->state == FilmState::indexing && record->is_new() && record->source);
+  // An upload or a restore chooses and keeps the film's files before indexing, which then reads them from the library.
+  const bool is_indexed =
+      record->state == FilmState::ready || record->was_kept ||
+      (record->state == FilmState::indexing && record->source && (record->is_new() || record->keep == true));
   if (!film.source && (is_indexed || film.open_count > 0)) {
     TorrentDescription torrent;
     try {

@@ -1,6 +1,7 @@
 """`playhead backup` and `playhead restore`."""
 
 import hashlib
+import json
 import math
 import os
 import shutil
@@ -97,6 +98,26 @@ def test_a_restore_rebuilds_a_fleet_that_has_lost_its_hosts_etcd_and_swarms(envi
     assert films["Film"]["synopsis"] == "Plot" and host.send_request("GET", films["Film"]["poster_url"]).content == PNG
     assert "0.0 MB sent" in get_output(run_on_host(host, "restore", backup))
     assert "0.0 MB copied" in get_output(run_on_host(host, "backup", backup))
+
+
+@pytest.mark.parametrize("was_kept", [False, True])
+def test_a_film_that_was_being_indexed_again_is_restored_without_its_swarm(environment, host, film, tmp_path, was_kept):
+    backup, files = tmp_path / "backup", {"Film.mkv": film.path.read_bytes(), "Film.en.srt": SUBTITLES}
+    with seed_release(environment, "Film", files | {"z.txt": b"z" * 999}) as release:
+        film_id = host.add_film(release.torrent_path)
+        wait_for_state(host, film_id, "kept")
+    get_output(run_on_host(host, "backup", backup))
+    # A film has this record for a moment after `playhead undelete`.
+    entry = json.loads((backup / "catalogue.jsonl").read_text())
+    entry["record"] |= {"state": "indexing", "info": {}, "was_kept": was_kept}
+    (backup / "catalogue.jsonl").write_text(json.dumps(entry))
+    shutil.rmtree(backup / "copies")
+    other_host = environment.start_host()
+
+    assert get_output(run_on_host(other_host, "restore", backup, "--timeout", "60")).startswith("1 films are kept")
+
+    assert read_film_files(other_host, film_id) == files
+    assert other_host.open_viewing(film_id, 10).fetch_segment(5) == film.compute_reference("360p", 5)
 
 
 def test_a_restore_waits_for_a_placement_among_nearly_full_hosts(environment, host, synthetic_film, tmp_path):
