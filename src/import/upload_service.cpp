@@ -123,6 +123,9 @@ Task<CreatedUpload> UploadService::create_upload(NewUpload upload) {
   }
   const Subscription lock = co_await creation_mutex_.acquire();
   if (const std::optional<FilmId> known = find_uploaded_film(record.upload_digest)) {
+    if (*known == record.id && !co_await has_torrent(record.id)) {
+      co_await catalogue_.add_film(record, std::move(torrent));
+    }
     co_return CreatedUpload{*known};
   }
   co_await catalogue_.add_film(record, std::move(torrent));
@@ -137,6 +140,15 @@ std::optional<FilmId> UploadService::find_uploaded_film(const std::string& diges
     }
   }
   return std::nullopt;
+}
+
+Task<bool> UploadService::has_torrent(FilmId film) {
+  try {
+    co_return !(co_await catalogue_.load_torrent(film)).metainfo.empty();
+  } catch (const Error& error) {
+    log_debug("known_torrent_unavailable", error.to_json());
+  }
+  co_return false;
 }
 
 Task<std::vector<FilmId>> UploadService::find_torrent_films(std::int64_t size) {

@@ -49,9 +49,10 @@ class UploadService {
   UploadService(EventLoop& loop, Catalogue& catalogue, FilmTransfer& transfer, ProfileId profile)
       : loop_(loop), catalogue_(catalogue), transfer_(transfer), profile_(std::move(profile)) {}
 
-  /// Adds the film to the catalogue, unless that has it.
+  /// Adds the film to the catalogue, unless that has it. With the same names as before, it restores a lost torrent.
   Task<CreatedUpload> create_upload(NewUpload upload);
   std::optional<FilmId> find_uploaded_film(const std::string& digest) const;
+  Task<bool> has_torrent(FilmId film);
   /// Returns the films that came from a torrent, and whose video has `size` bytes.
   Task<std::vector<FilmId>> find_torrent_films(std::int64_t size);
   /// Makes the library keep the film, and returns what it lacks. Throws the failure of a film that cannot be indexed,

@@ -229,6 +229,21 @@ def test_an_upload_that_has_lost_bytes_is_completed_by_its_file(host, video, tmp
     assert read_film_files(host, film_id) == {"Film.mkv": video}
 
 
+def test_an_upload_whose_torrent_is_lost_is_repaired_by_its_file(host, video, tmp_path):
+    path = write_tree(tmp_path / "files", {"Film.mkv": video}) / "Film.mkv"
+    film_id = add_paths(host, path)["Film.mkv"]["film_id"]
+    get_output(run_on_host(host, "rename", film_id, "Renamed"))
+    host.stop()
+    for directory in ("torrents", "source-replicas"):
+        shutil.rmtree(host.data_directory / directory)
+    host.start()
+
+    outcome = add_paths(host, path, "--timeout", "60")["Film.mkv"]
+
+    assert (outcome["outcome"], outcome["film_id"], outcome["title"]) == ("completed", film_id, "Renamed")
+    assert get_output(run_on_host(host, "backup", tmp_path / "backup")).startswith("1 films are backed up")
+
+
 def test_episodes_get_their_series_from_the_directories_and_sort_by_number(host, video, tmp_path):
     files = {f"Season 2/{number}.mkv": vary_film(video, number) for number in (1, 2, 10)}
     files["tvshow.nfo"] = b'<tvshow><title>The Show</title><uniqueid type="tvdb">7</uniqueid></tvshow>'

@@ -264,7 +264,7 @@ class FileImporter {
       if (video.has_grown()) {
         throw Error(ErrorCode::conflict, "it is being written to");
       }
-      return {film_id, result.title, Outcome::added};
+      return {film_id, result.title, created.at("is_new").get<bool>() ? Outcome::added : Outcome::completed};
     } catch (const FleetError&) {
       throw;
     } catch (const std::runtime_error&) {

@@ -113,7 +113,9 @@ class UploadApi {
     co_await request.wait_until_current();
     Json films = Json::array();
     if (const std::optional<FilmId> id = service_.find_uploaded_film(request.get_query("digest"))) {
-      co_return make_json_response({{"uploaded_film_id", *id}, {"film_ids", films}});
+      // A film that has lost its torrent gets it back from a repeated creation.
+      const bool has_torrent = co_await service_.has_torrent(*id);
+      co_return make_json_response({{"uploaded_film_id", has_torrent ? Json(*id) : Json()}, {"film_ids", films}});
     }
     if (const std::int64_t size = request.find_query_integer("size").value_or(0); size > 0) {
       films = co_await service_.find_torrent_films(size);
