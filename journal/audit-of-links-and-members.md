@@ -38,6 +38,10 @@ and all 28 earlier workloads are byte-identical (seeds 1 and 77, with 6 and 25 h
 | 36 | A backup of a kept film that was being indexed again could not be restored. The new fleet waited for the dead swarm before it would take the files. | 1 `command_failed`, 0.2 s after an undelete |
 | 37 | A site that was cut off confirmed a new device by itself, because it counted only the sites that it reached. The other sites refused the device. | 1 `refusal_not_retryable` |
 | 38 | A host that learned of a release and a removal together logged `task_failed`. | 2 `host_failed`, both at a reconnection to etcd |
+| 39 | An upload whose generated torrent had been lost could never be added again, and every backup then failed. | `playhead add` failed for two minutes on a healthy fleet |
+| 40 | A link's subtitle request that was held while its film moved to another profile got a 409. | 1 `refusal_not_retryable`, with GStreamer in an upgrade |
+
+Findings 34 to 39 are fixed. The fix of 38 follows from reading the code, and has no test.
 
 ## The audit's own mistakes
 
@@ -45,6 +49,9 @@ and all 28 earlier workloads are byte-identical (seeds 1 and 77, with 6 and 25 h
   film's own file has no run, and now is no cause: 18 of 37.
 - The balancer stayed at a retiring host that redirected it, 9,000 times. It also sent a link to hosts of fd916d25, which serve only their own.
 - A revocation that the small side of a partition has answered with 202 was expected to bind the large side, which cannot know it.
-- A removal of a device on a site that is cut off gets 404. That is the documented stale read, and is now judged like the device's own requests.
+- A removal of a device on a site that was cut off got 404, which was a documented stale read. Since the fix of 37 it is refused, and the check requires that.
+- Three x264 hosts that each claimed four cores shared four, on a machine with a load of 80. One found itself sick twice without an injected fault,
+  which gave 5 violations of P4. The hosts now divide the cores.
+- The restored host has another encoder profile, and refuses a film until that has moved. The reader did not retry.
 - `Path.glob()` failed on a directory that the host had just deleted, which ended two runs. In a third, etcd died of SIGHUP while it was paused,
   because the shell that had started the audit had exited; use `setsid`.

@@ -5,7 +5,6 @@ from collections.abc import Iterator
 from itertools import combinations
 
 from audit.checker.durability import DISK_REPLACEMENTS
-from audit.checker.fault_scope import touches_any_host
 from audit.checker.history import History, Violation
 from audit.host.faults import OUTAGE_FAULTS
 from audit.records import Json
@@ -30,7 +29,8 @@ def may_be_lost(history: History, write_time: float, read: Json) -> bool:
         if fault["time"] + (REPAIR_S if is_loss else RECONNECTION_S) < read["start"]:
             continue
         if fault["kind"] == "partition":
-            if touches_any_host(fault, [read["host"]]):
+            # One of three sites must refuse when it is alone. Hosts without a label cannot know that they are.
+            if "hosts" not in fault or (read["host"] in fault["hosts"] and sites[read["host"]] == read["host"]):
                 return True
             absent_sites |= {sites[host] for host in fault["hosts"]}
         if fault["kind"] in (*OUTAGE_FAULTS, "slow_cpu", "power_loss"):

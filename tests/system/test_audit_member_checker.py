@@ -19,6 +19,7 @@ from audit_histories import (
 TOKEN = {"member": "m", "issue_start": 90, "issue_end": 90, "viewer": None}
 DEVICE = TOKEN | {"device": "tv", "device_start": 91, "kind": "device_probe"}
 REMOVAL = make_request(100, kind="revoke", revoked_device="tv")
+SITES = [make_record("host", 1, host=host, encoder_budget=3, site=site) for site, host in enumerate("abc")]
 STREAM_LIMIT = {"status": 410, "reply": {"reason": "stream_limit"}}
 
 
@@ -93,6 +94,7 @@ def make_upload(hosts="ab", second_output="film", failure=None):
         ("confirmed_position_lost", make_stale_read(make_fault(190.5, host="b"), make_fault(150, host="c"))),
         ("confirmed_position_lost", [make_write(100, 1), *make_restore(make_read(230, 0))]),
         ("confirmed_position_lost", make_stale_read(make_fault(190.5, kind="partition", hosts=["b"]))),
+        ("confirmed_position_lost", make_stale_read(*SITES, make_fault(190.5, kind="partition", hosts=["a"]))),
         ("position_never_written", [make_read(99, 1), make_write(100, 1)]),
         ("revoked_access_served", [REMOVAL, make_request(106, **DEVICE)]),
         ("revoked_access_served", [REMOVAL, make_request(106, status=302, **DEVICE)]),
