@@ -100,3 +100,33 @@ pinned the playhead, and another track waited 4.4 s behind it. The wait now rest
 | Shaka stays low | It starts at 360p. Its first 13 segments of 70 to 100 kB were each held for 0.2 to 0.6 s, which looks like 2 Mbit/s. Later ones took 0.09 s, but it moved to 480p only after 19 s |
 
 Both need the encoder to be ahead of the player's first requests. Neither is fixed.
+
+## GStreamer's start was the subtitles
+
+I had blamed its buffer. Its source says that it starts at 1.5 mean segment durations, 1.8 s here, and its log showed video and audio above that after 2 s. The subtitle track was at 0%.
+GStreamer always selects one, outputs the current cue whole, and then counts only what follows the cue's end. The test film's cues last 20 s, and each subtitle request waited for its picture.
+The subtitles of a kept film are now extracted at once: 12.2 s became 2.9 s, one run each. The same mechanism can pause it in mid-film, which would explain its two freezes.
+
+That holds only with copied audio. GStreamer has two connections to a host, and transcoded stereo is held like the video, so the subtitle requests queue behind both: 8 to 11 s again.
+Not tried: cutting cues at the segment's end for GStreamer, longer subtitle entries, or extracting a kept film's stereo track without a run.
+
+## Streamed fragments for links
+
+A prototype sent every held segment of a link fragment by fragment. Median seconds from a seek, 8 seeks each, in alternation on a machine with a load of 40 to 190:
+
+| | hls.js | Shaka | GStreamer | mpv | VLC |
+|---|---|---|---|---|---|
+| Whole segments | 1.04 | 2.03 | 2.68 | 0.96 | 5.88 |
+| Streamed | 0.95 | 1.61 | 2.67 | 1.13 | 5.72 |
+
+The starts did not differ either. hls.js and Shaka append only whole segments and GStreamer needs one and a half, so only the transfer overlaps the encoding; the differences are within the noise.
+A streamed response that fails is reset, after which FFmpeg skips the rest and nginx cannot try another host. Links therefore do not stream, and the prototype was not kept.
+
+## Holds as bandwidth
+
+| Option | Why it was not built |
+|---|---|
+| `CMSD-Dynamic: etp`, which Shaka averages with its own estimate | Behind nginx a host does not see the connection's rate, and too high a guess causes freezes |
+| `CMSD-Dynamic: rd`, the hold itself | Shaka parses it, and its estimator does not use it |
+| Answer a finished hold with 503, which GStreamer repeats after 10 ms with a new timer | It depends on one version's retry rule |
+| Start the first variant's encoder when the link is made, as a link with one rendition does | It is why hls.js started 0.5 s sooner with fd916d25. Shaka and VLC begin with other variants, and would discard the work |
