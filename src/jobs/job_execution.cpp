@@ -228,7 +228,8 @@ Task<WorkerResult> JobExecution::run_worker() {
   std::vector<RenditionId> required = shares_decoder() ? request_.other_transcodes : std::vector<RenditionId>();
   required.push_back(key.track.rendition);
   std::ranges::copy(required, std::back_inserter(request.renditions));
-  request.needs_fragments = request_.on_fragment != nullptr;
+  // `on_fragment` appends, so a further attempt would repeat the fragments of the first.
+  request.needs_fragments = request_.on_fragment != nullptr && attempt_count_ == 1;
   WorkerJob job{request, source_, media_};
   if (request.needs_fragments) {
     const auto verifier =
