@@ -23,8 +23,8 @@ withdrawal that is a retention period old, or a purge or a shortage of space in 
 with the same pins.
 
 It makes three allowances. A report is not judged for 28 s after a disk has left, since the owner may still count it. A surplus
-copy may go for 10 s after another disk has left its fleet. A confirmed removal may be lost if both etcd and the host that confirmed it
-have lost their state. It also compares each manifest with the one that it replaces, which must have no other pin.
+copy may go for 10 s after another disk has left its fleet. A confirmed removal may be lost if etcd and every disk that had saved it
+have lost it. It also compares each manifest with the one that it replaces, which must have no other pin.
 
 ## Findings
 
@@ -45,26 +45,30 @@ The second appeared only after the oracle had been strengthened to kill a mutant
 After all these fixes, seeds 100,000 to 199,999 passed, at 0.28 s of CPU time each on an overloaded machine. Seeds 0 to 99,999 had passed
 before the last row, without the action that fills etcd.
 
+**The excuse for a lost removal was wider than it had to be.** A kill of the confirming host sufficed, because that host saved the entry only in the
+background. It now saves it before it replies, and the oracle follows the removal from disk to disk. Histories do not detect the removal of that
+save, because their disks take no time; a unit test does.
+
 ## Removing a safeguard
 
-Each row is one change to the source. The count is the number of histories before the first failure.
+Each row is one change to the source. The count is the number of histories up to the first failure, with every fourth seed from 200,000.
 
 | Without | Histories | First violation |
 |---|---|---|
 | The retention period | 1 | An unlink |
-| The rule that *every* pin must be withdrawn | 1 | An unlink |
-| The rule that a surplus copy needs enough others | 1 | An unlink |
-| The appended files in the source id | 1 | Wrong bytes |
-| The reader's comparison of source ids | 25 | Wrong bytes |
-| The sync of a pin before its copy counts | 33 | A false report of `kept` |
-| The merge of manifests into the catalogue | 33 | No convergence |
-| New ids at an import | 14 | A kept film is not listed |
-| The restart of the trash's timer at a new pin | 907 | An unlink |
-| The transfer of a surplus copy's pins | 23 fail in 1,600 | An unlink |
-| The join of the manifest with the catalogue's entry, in place of a copy | 1 | A manifest loses a pin |
-| The weaker status of another fleet's removal | 194 | An unlink |
+| The rule that *every* pin must be withdrawn | 2 | An unlink |
+| The rule that a surplus copy needs enough others | 3 | An unlink |
+| The appended files in the source id | 3 | Wrong bytes |
+| The reader's comparison of source ids | 3 | Wrong bytes |
+| The sync of a pin before its copy counts | 200 | A false report of `kept` |
+| The merge of manifests into the catalogue | 23 | No convergence |
+| New ids at an import | 2 | A kept film is not listed |
+| The restart of the trash's timer | 252 | An unlink |
+| The transfer of a surplus copy's pins | 117 | An unlink |
+| The join of the manifest with the catalogue's entry, in place of a copy | 6 | A manifest loses a pin |
+| The weaker status of another fleet's removal | 38 | An unlink |
 
-The first six rows are from before the last three were detected. Those had survived 1,500 histories each, for different reasons:
+At first, the last three survived 1,500 histories each, for different reasons:
 
 | Safeguard | Why its removal survived | Change |
 |---|---|---|

@@ -56,10 +56,48 @@ Its profiles found work that grew with the fleet:
 | Each choice of a relay or of a gossip peer scanned all hosts; during an outage that is ten times a second | One list in checksum order for each version of the directory |
 | The first hosts of a fleet copy every torrent, and ranked all of them after each change: 79% of a profile | A host stops offering a torrent once it is no likely owner |
 
-What still grows is the work for each change of membership: the directory is copied into a new placement, and saved as JSON at most
-every 10 ms per host. A relay serves a sixteenth of the fleet, so the busiest host's calls grow with it.
-[The figures](../docs/scaling.md#the-control-plane) are from one run each. With 20,000 films, the fleet of 100 was still copying its 1,000
-torrents a host during the workload, so the fair comparison is the one with 200 films.
+With 20,000 films, the fleet of 100 was still copying its 1,000 torrents a host during the workload, so the fair comparison is the one
+with 200 films. At that point a host's CPU time still grew from 0.8 to 3.4 ms a second, and the busiest host's calls from 23 to 411.
 
-The fake etcd has no logins. With a simple token, a restart of etcd still costs one for each host: 15 CPU s for 3,000 at the documented
-bcrypt cost, by the measured 5 ms each, and none with a JWT.
+## Removing what grew
+
+Only the whole was measured: 0.70 and 0.88 ms, and 37 and 138 calls ([all phases](../docs/scaling.md#the-control-plane)). The costs below are estimates.
+
+| Cost at 3,000 hosts | Change |
+|---|---|
+| Each version copied all hosts into a new placement and sorted them: 2 ms | `HostPlacement` adds and removes hosts, and rebuilds only its domains |
+| Each save encoded all hosts as JSON: 30 ms | The texts are kept, and a save joins them |
+| Each CORS request lower-cased every host's URL; each fetch through a relay counted the site's hosts; each suspicion copied all addresses | `HostSummary`, and a subscription to the changed hosts |
+| The roster compared all hosts after each departure, and asked etcd about each whose registration was only late | A set of unchecked hosts, taken before the delay |
+| A relay answered a sixteenth of the fleet | Group relays, below |
+| Gossip chose among all hosts, so an outage of etcd would open thousands of connections. A cut-off host came to suspect everyone: that phase had not ended after three minutes of CPU time at 1,000 hosts | 16 stable random peers; 41 peers a host at 3,000. We also made the test's outage a partition of the site, not of each host |
+| A call to a silent host waited 4 s for its first ping | One ping after 1 s. The continuous ones, which had overloaded replicas, still wait |
+
+| Option for the relays | Verdict |
+|---|---|
+| More relays | Each costs etcd five reads a second and a count of the catalogue |
+| Other relays for each topic | Only halves the busiest host's load |
+| A second level that stores entries | Adds a poll's duration to the age of a confirmation, which must stay below 2.5 s, and repeats the logic of epochs |
+| **A second level that merges equal polls** | Chosen. It has no state, and passes a confirmation through. It adds 25% to the calls of 100 hosts |
+
+A ranking still visits every host, at about a nanosecond each. The scores have no structure to index, and another hash would move every copy.
+
+The rest of the growth is not all the product's: 3,000 hosts in one process have 14 GB, share one map of timers, and miss the processor's caches.
+
+## What the virtual fleet missed
+
+It has no library, and its hosts are never short of CPU time. On 1,000 real hosts, on saturated machines:
+
+| Finding | Cause | Change, not yet measured there |
+|---|---|---|
+| An import of 9 MB of entries made each host send 425 MB | Late confirmations started gossip, copies always differ during an import, and a difference cost a whole shard | The request has the digests of the caller's entries. No gossip while the relay delivers changes |
+| 3 to 13 surveys a second during a site's outage | Each change of membership or suspicion checked every owned film | A digest of the film's 16 candidates and its holders |
+| 2,176 connections a host, against 1,130 among 300 | Probably viewers' calls to random hosts, and an idle timeout of 4 minutes | None |
+
+## Compressed entries
+
+Deflate with the process's first long entry as its dictionary needs no trained dictionary and no format. A restarted host of three went from
+125 to 97 MB. The restart took 4.7 CPU s against 2.0, but on a machine that was much busier; we did not run the two alternately.
+
+An import's excess of resident memory is in tcmalloc's free lists: 1.6 MB in the transfer caches, 0.9 in the threads' and 0.5 in the central
+ones. It has no call that empties them. So the test now compares allocated bytes (0.53 to 0.57 MB more in three runs), which is weaker.

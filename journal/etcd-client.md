@@ -21,6 +21,25 @@ time out, and send them again.
 token on any timeout would bring the storm back. After a timeout the host reads without the token, with it, and without it again, and
 discards it only if just the middle read hangs.
 
+## Sharing tokens
+
+A restarted etcd forgets its simple tokens, so keeping them did not prevent 3,000 logins. All hosts have one user, so a few issuers now log in
+for the others. A request has a digest of the credentials, so a host with a wrong password gets no token. With 3,000 clients, a restart cost
+40 and 17 logins, and the fleet was back after 14 and 11 s.
+
+**The third outage of that run never ended.** Other tests had taken etcd's cores, and after four minutes no client was connected.
+
+| What kept etcd overloaded | Change |
+|---|---|
+| Each timeout started a check of the token: three more linearizable reads, which under load also blamed valid tokens | Serializable reads, a backoff, and control reads that must take under a second |
+| A host whose issuers timed out logged in itself: 1,940 logins | It does so with a probability of 16 divided by the fleet's size |
+| An issuer validated its token for each request | Concurrent requests share one read |
+| Each host retried within a second | Up to 3 s in a large fleet |
+| The check of the key and the alarm was 40% of the steady requests | At most 100 checks a second in the fleet: from 0.7 to 0.8 cores to 0.6 |
+
+With one core, etcd then recovered in 37 and 12 s. With half a core, tried after the first, second and last change, even the start failed: a request
+costs 0.67 ms, and the leases alone need 1,000 a second.
+
 ## The status call
 
 3.5.28 to 3.5.31 and 3.6.0 to 3.6.11 give `maintenance/status` to the root role only, so a full etcd looked healthy. `/health` needs no

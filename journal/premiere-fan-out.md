@@ -32,4 +32,4 @@ Each edge read its chunks from the three holders. At 20 Mbit/s, 150 edges fill t
 | **A holder refuses its seventh request for a chunk in a minute; the reader then uses two levels of relays chosen by the chunk** | No state but a counter, and the cache is that of the whole site |
 
 In the first version a refused reader asked the other two holders before the relays, which made 10 copies. The test counts disk reads: a chunk that every host of 40 or 70 reads now leaves
-the holders at most 7 times, where by the old code each reader takes its own. No run with real links has timed it.
+the holders at most 7 times, where by the old code each reader takes its own. [Real processes](../docs/scaling.md#a-premieres-relays) give the same count. No run with real links has timed it.
