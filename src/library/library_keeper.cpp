@@ -10,6 +10,19 @@ constexpr int check_worker_count = 4;
 /// Bounds the rate of checks, and so the cost of a large catalogue on few hosts.
 constexpr Duration delay_per_check = 20ms;
 
+/// Makes the next retry of `film` as early as a first one.
+void cancel_retry(LibraryFilm& film) {
+  film.retry_backoff.reset();
+  film.retry_timer = {};
+}
+
+/// Returns whether `film` is open and has been kept, and the latest survey has not found all of its own file.
+bool is_awaited_by_reader(const LibraryContext& context, const LibraryFilm& film) {
+  const auto record = context.catalogue.find_summary(film.id);
+  return film.open_count > 0 && record && record->was_kept && !film.files.empty() &&
+         !film.is_readable(film.files.front(), context.make_reachability_filter());
+}
+
 }  // namespace
 
 LibraryKeeper::LibraryKeeper(const LibraryContext& context, SourceStore& store, MediaIndexLoader load_media_index,
@@ -166,6 +179,11 @@ void LibraryKeeper::announce_change(LibraryFilm& film) {
 }
 
 void LibraryKeeper::record_unreadable_chunk(LibraryFilm& film, const SegmentKey& key) {
+  if (film.unreadable_chunks.empty()) {
+    // Only the next check makes the chunk readable again, and a film whose copies are moving has backed off for
+    // minutes.
+    cancel_retry(film);
+  }
   film.unreadable_chunks[key.track.rendition].insert(key.index);
   schedule_retry(film);
   announce_change(film);
@@ -370,10 +388,12 @@ Task<> LibraryKeeper::check_film(std::shared_ptr<LibraryFilm> film) {
     request_check(*film, true);
   } else if (film->is_deferred() && (!was_deferred || !film->claimed_hosts.empty())) {
     // A repair defers for seconds, but a new film for as long as the claims of other films last.
-    film->retry_backoff.reset();
-    film->retry_timer = {};
+    cancel_retry(*film);
     schedule_retry(*film);
   } else if (!is_settled || film->is_deferred()) {
+    if (is_awaited_by_reader(context_, *film)) {
+      cancel_retry(*film);
+    }
     schedule_retry(*film);
   } else if (film->status && film->status->state == SourceState::kept) {
     film->retry_backoff.reset();

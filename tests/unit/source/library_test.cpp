@@ -380,6 +380,32 @@ TEST_F(LibraryTest, FailedReadMakesNoFilmIncomplete) {
   EXPECT_TRUE(read_film(ranking[0], film, 2s));
 }
 
+TEST_F(LibraryTest, FailedReadIsRetriedSoonAlthoughTheFilmsChecksHaveBackedOff) {
+  start_hosts(4);
+  const FilmId film = make_torrent(film_size);
+  const std::vector<int> ranking = rank_hosts(film);
+  get_host(ranking[0]).file_system_bytes = 0;
+  time.advance(2s);
+  ASSERT_TRUE(wait_for_state(add_film(film), kept));
+  torrents.at(film).bytes_per_second = 0;
+  // No survey is complete from here on, so the delay between the checks grows to minutes.
+  get_host(ranking[0]).rpc->register_method(describe_copy_method, [](const CopyQuery&, const RpcContext&) -> HostCopy {
+    throw Error(ErrorCode::timeout, "injected failure");
+  });
+  restart_host(ranking[2]);
+  time.advance(20min);
+
+  bool is_failing = true;
+  for (const int holder : {ranking[1], ranking[2]}) {
+    get_host(holder).rpc->register_method(read_chunk_method, [&](const SegmentKey& key, const RpcContext&) {
+      return is_failing ? SegmentReply() : send_segment(key, attach_checksum(key, get_chunk(key)));
+    });
+  }
+  EXPECT_FALSE(read_film(ranking[0], film, 200ms));
+  is_failing = false;
+  EXPECT_TRUE(read_film(ranking[0], film, 3s));
+}
+
 TEST_F(LibraryTest, PartlyStoredFilmIsReadWithoutASwarmAndNothingIsCopied) {
   start_hosts(12);
   const FilmId film = make_torrent(film_size);
