@@ -91,20 +91,29 @@ returns the endpoint that has passed. No test reproduces the race.
 ## Runs on one machine
 
 With 99 hosts the simulator's relay needs more than 20,000 descriptors, so `bench/site_faults.py` splits each run into parts on loopback addresses.
-[The figures](../docs/sites.md#measurements) are from 5a4ac878 (one outage, slow hosts, doubling) and ec7f8269 (one outage, the restart).
+[The figures](../docs/sites.md#measurements) of the outages are from 5a4ac878 and ec7f8269, and the others from a545056e. Those two earlier builds had a cold p99 of 1.63 s with slow hosts (239 waits, 23 violations),
+1.53 s in a restart (311) and 2.22 s in a doubling (265). Since then first fragments are streamed, the simulator's films are really kept, the cost model has changed and the proxy needs less CPU time, and none of that was measured apart.
+In a restart of 30 hosts on a busy machine, the slowest waits were starts of workers, which a scaled run makes on demand: 0.5 to 1.3 s there, and 0.2 s on an idle machine.
 
 Three runs of 24 hosts at a load average of 200 to 300 collapsed before their faults began. The relay then had one thread, and now has one for every three hosts. The other cause
 was [a storm of retries](retry-storms.md).
 
 | Runs at the same time, on 32 cores | Idle CPU | Result |
 |---|---|---|
-| Outage and slow hosts, 99 hosts each | About 25% | In the table |
+| Outage and slow hosts, 99 hosts each | About 25% | Completed |
 | Restart of 99 and doubling to 198 | None from 90 to 150 s | The restart's cold p99 was 2.52 s (283), and warm waits rose with it |
-| Restart of 115 and outage of 99 | 2 to 27% | In the table |
+| Restart of 115 and outage of 99 | 2 to 27% | Completed |
 | Slow hosts among 130 and outage of 99 | None | Both collapsed within 30 s, before their faults, and did not recover in 200 s |
 
 So one machine carries about 200 such hosts. The last pair ran after the storm's fixes: a fleet recovers once it has CPU time again, but while it lacks that it serves almost
-nothing, because every open outlasts the simulated player's timeout of 1 s. Nothing sheds that load.
+nothing, because every open outlasts the simulated player's timeout of 1 s. Hosts now [shed that load](load-shedding.md).
+
+### Doubling
+
+In the run of a545056e, six waits lasted from 156 s or later to the end. In the three longest, a job had begun at once and never ended. The history was not kept, and two smaller runs
+overloaded their cores, so the cause comes from reading the code. A failed read makes a chunk unreadable for the owner until the film's next check, and so does a survey that misses the holders. While a film's copies move, its checks end
+unsettled, and their interval doubles up to 10 minutes. The last host had joined at 140 s, so no change of membership brought a check forward. The first failed read, and an open film that is not readable, now reset that backoff.
+A test in virtual time failed without this. Why a read or a survey failed in the first place is not known.
 
 ### Halving
 
