@@ -21,3 +21,6 @@ for every generation and the statement that follows is checked.
 Calls may already be reordered or delivered twice. The forwarded copy can only succeed: its errors are ignored, so timeouts and suspicion stay those of the direct
 connection. A request that still awaits the handshake is dropped when its reply has come, so only a call of over 60 ms runs twice. The forwarding host is the one that was connected
 last. The host that replied last would often be a popular one.
+
+**Wrong guess.** Every method was forwarded at first, because handlers must be idempotent. A review found one that is not: the second approval of a pairing code fails, and that error
+could arrive first. Duplicates had been too rare for it to show. Now only the short calls within a viewer's wait are forwarded.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "core/future.hpp"
 #include "net/rpc/rpc_dispatcher.hpp"
 
@@ -10,14 +12,18 @@ namespace playhead {
 /// counts: every failure of a call is that of its direct connection. See journal/first-calls.md.
 class CallForwarder {
  public:
-  /// Returns the site of a host that is not in the local host's site, and otherwise an empty string.
-  using RemoteSiteFinder = std::function<std::string(const HostId&)>;
+  struct Options {
+    /// Returns the site of a host that is not in the local host's site, and otherwise an empty string.
+    std::function<std::string(const HostId&)> find_remote_site;
+    /// Only these methods are forwarded. A slow call runs twice at once, and either reply may be taken.
+    std::set<std::string> methods;
+  };
 
-  CallForwarder(RpcDispatcher& rpc, RemoteSiteFinder find_remote_site);
+  CallForwarder(RpcDispatcher& rpc, Options options);
 
   void on_connected(const HostId& host, TrafficClass traffic);
   /// Returns the host that can forward a call to `host`. Its connection may have closed.
-  std::optional<HostId> find_forwarding_host(const HostId& host, TrafficClass traffic) const;
+  std::optional<HostId> find_forwarding_host(const HostId& host, const std::string& method, TrafficClass traffic) const;
   /// Sets `reply` if the call to `host` through `forwarding_host` succeeds.
   Task<> forward_call(HostId forwarding_host, HostId host, std::string method, RpcMessage request,
                       RpcCallOptions options, Future<RpcMessage> reply);
@@ -26,7 +32,7 @@ class CallForwarder {
   Task<RpcMessage> serve_call(RpcMessage message, RpcContext context);
 
   RpcDispatcher& rpc_;
-  RemoteSiteFinder find_remote_site_;
+  Options options_;
   /// By site and traffic class.
   std::map<std::pair<std::string, TrafficClass>, HostId> forwarding_hosts_;
 };

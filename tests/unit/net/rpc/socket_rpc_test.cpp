@@ -64,7 +64,8 @@ class SocketRpcTest : public testing::Test {
   HttpServer server{loop, {"127.0.0.1", 0}, {}};
   /// The site of every host but the caller.
   std::string remote_site = "east";
-  SocketRpc caller{loop, HostId("caller:1"), caller_secrets, [this](const HostId&) { return remote_site; }};
+  SocketRpc caller{
+      loop, HostId("caller:1"), caller_secrets, {[this](const HostId&) { return remote_site; }, {"test.count"}}};
   SocketRpc callee{loop, HostId(server.get_address().to_string()), callee_secrets};
   std::stop_source caller_stop;
   Future<> hold_ended{loop};
@@ -211,6 +212,13 @@ TEST_F(ForwardedCallTest, FailureOfTheForwardingHostDoesNotFailTheCall) {
   EXPECT_FALSE(reply.is_ready());
   distant.accept_caller();
   EXPECT_EQ(run_until_complete(loop, reply.get()).body, Json({"caller:1", 1}));
+}
+
+TEST_F(ForwardedCallTest, UnlistedMethodIsNotForwarded) {
+  distant.rpc.register_untyped_method("test.echo", &echo_payload);
+  EXPECT_THAT(
+      [&] { run_until_complete(loop, caller.call_untyped(distant.rpc.get_local_host(), "test.echo", {}, {300ms})); },
+      throws_error(ErrorCode::timeout));
 }
 
 TEST_F(ForwardedCallTest, CallWithinTheSiteIsNotForwarded) {
