@@ -2,7 +2,9 @@
 
 import hashlib
 import json
+import struct
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -68,12 +70,28 @@ def compute_digest(content: bytes) -> str:
     return hashlib.sha256(content).hexdigest()[:24]
 
 
+def list_boxes(content: bytes, name: bytes, begin: int, end: int) -> Iterator[tuple[int, int]]:
+    """Yield the range of each MP4 box of that name, among the boxes from begin to end."""
+    while begin < end and (size := int.from_bytes(content[begin : begin + 4], "big")) >= 8:
+        if content[begin + 4 : begin + 8] == name:
+            yield begin, begin + size
+        begin += size
+
+
 def compute_payload_digest(content: bytes) -> str:
-    """Return the digest of the samples in fragmented MP4, which are the content of its mdat boxes."""
-    payloads, offset = [], 0
-    while (size := int.from_bytes(content[offset : offset + 4], "big")) >= 8:
-        payloads += [content[offset + 8 : offset + size]] if content[offset + 4 : offset + 8] == b"mdat" else []
-        offset += size
+    """Return the digest of the samples in fragmented MP4, each of whose track runs has a data offset and sizes."""
+    payloads = []
+    for fragment, fragment_end in list_boxes(content, b"moof", 0, len(content)):
+        for track, track_end in list_boxes(content, b"traf", fragment + 8, fragment_end):
+            for run, run_end in list_boxes(content, b"trun", track + 8, track_end):
+                flags, sample_count, offset = struct.unpack_from(">IIi", content, run + 8)
+                # The entries end the box. Each has a field for each of these flags, and 0x100 precedes the size.
+                field_count = (flags & 0xF00).bit_count()
+                fields = struct.unpack_from(
+                    f">{sample_count * field_count}I", content, run_end - 4 * sample_count * field_count
+                )
+                size = sum(fields[bool(flags & 0x100) :: field_count or 1])
+                payloads.append(content[fragment + offset : fragment + offset + size])
     return compute_digest(b"".join(payloads))
 
 

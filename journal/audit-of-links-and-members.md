@@ -23,7 +23,7 @@ and all 28 earlier workloads are byte-identical (seeds 1 and 77, with 6 and 25 h
 | Question | Choice | Why |
 |---|---|---|
 | How to record a real player | A load balancer in the audit's client | The player stays unmodified, and every request gets the same record and checks as the scripted ones. |
-| GStreamer and mpv get other decoding times | Compare the content of the `mdat` boxes | The first x264 run reported all 35 of GStreamer's intervals. Skipping them would have left real players unchecked in `source`. |
+| GStreamer and mpv get other decoding times | Compare the samples that the track runs name | The first x264 run reported all 35 of GStreamer's intervals. Skipping them would have left real players unchecked in `source`. Comparing `mdat` boxes failed too, because those of a retimed interval also hold the old headers. |
 | When may a position be old? | If two sites are down at the read, or lose disks within 20 s | That is the documented limit. With every kind of fault, 72 to 77% of the reads are judged, but only 14 after the restore. Without disk faults, 111 are. |
 | When has a host retired? | When only its viewers are left | The probes use every host, so none of the first six retirements completed, and the check could not fail. It now has a phase of its own. |
 | Partitions on one machine | A private network namespace, a group id for each host, and `nft` | Loopback connections all come from 127.0.0.1, so addresses cannot tell the hosts apart. |

@@ -1,5 +1,7 @@
 """The independent audit's checks of links, streamed segments, sites and retirement reject planted violations."""
 
+import struct
+
 import pytest
 
 from audit.records import SpanKey, compute_digest, compute_payload_digest
@@ -117,6 +119,12 @@ def test_permitted_behaviour_is_no_violation(planted_records):
     assert list_failed_checks(planted_records) == []
 
 
+def make_box(name, content):
+    return struct.pack(">I", 8 + len(content)) + name + content
+
+
 def test_payload_digest_covers_only_the_samples():
-    content = b"\0\0\0\x09moof1\0\0\0\x0amdatab\0\0\0\x08free\0\0\0\x09mdatc"
-    assert compute_payload_digest(content) == compute_digest(b"abc")
+    # Two samples with durations and sizes, after two bytes of padding.
+    run = make_box(b"trun", struct.pack(">7I", 0x301, 2, 62, 1000, 1, 1000, 2))
+    fragment = make_box(b"moof", make_box(b"traf", run)) + make_box(b"mdat", b"..abc")
+    assert compute_payload_digest(make_box(b"free", b"") + 2 * fragment) == compute_digest(b"abcabc")
