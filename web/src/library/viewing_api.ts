@@ -93,19 +93,21 @@ export async function prefetchFilm(
  * host may be the only one. A viewing that does not get this request expires.
  */
 export function closeViewing(baseUrls: string[]): void {
-  if (baseUrls.length > 0) {
-    const sendRequest = (keepalive: boolean): Promise<Response> => fetch(baseUrls[0], { method: "DELETE", keepalive });
-    // Chromium 79 rejects a DELETE with keepalive.
-    const isAnswered = sendRequest(true)
-      .catch(() => sendRequest(false))
-      .then(
-        ({ status }) => status < 500,
-        () => false,
-      );
-    void Promise.race([isAnswered, sleepFor(CLOSE_TIMEOUT_MS)]).then(
-      (result) => result === true || closeViewing(baseUrls.slice(1)),
+  // Chromium 79 rejects a DELETE with keepalive.
+  void closeAtAnyHost(baseUrls, true).then((isClosed) => isClosed || closeAtAnyHost(baseUrls, false));
+}
+
+async function closeAtAnyHost(baseUrls: string[], keepalive: boolean): Promise<boolean> {
+  for (const url of baseUrls) {
+    const isAnswered = fetch(url, { method: "DELETE", keepalive }).then(
+      ({ status }) => status < 500,
+      () => false,
     );
+    if (await Promise.race([isAnswered, sleepFor(CLOSE_TIMEOUT_MS)])) {
+      return true;
+    }
   }
+  return false;
 }
 
 /** Returns undefined if the host does not answer. */
