@@ -47,7 +47,7 @@ before the last row, without the action that fills etcd.
 
 **The excuse for a lost removal was wider than it had to be.** A kill of the confirming host sufficed, because that host saved the entry only in the
 background. It now saves it before it replies, and the oracle follows the removal from disk to disk. Histories do not detect the removal of that
-save, because their disks take no time; a unit test does.
+save, because their disks take no time; a unit test does. Seeds 300,000 to 302,999 pass with the stricter oracle.
 
 ## Removing a safeguard
 
