@@ -27,9 +27,13 @@ With 3,000 new viewers the core never has room for all. Seeds 11 to 13, old and 
 |---|---|---|
 | fd623264 | 64, 65 and 66% | 34 to 65 in each run |
 | With shedding | 19, 15 and 18% | None |
+| The same, with the change below (not alternating) | 21, 22 and 16% | None |
 
 In the run that was read, the first viewers were undisturbed for 25 s, while 1,100 others were admitted and 2,200 opens a second were refused. Then one host found its CPU slow and sent its viewers to the others, opens began to time
-out and to reconnect, and for 20 s almost nothing was served. A host now compares itself with its peers' whole delay, so that it does not step aside among busy ones. A refusal still costs a parse and a check of the token.
+out and to reconnect, and for 20 s almost nothing was served. A host now compares itself with its peers' whole delay, so that it does not step aside among busy ones. That was a wrong guess at the cause: the same 20 s followed without it.
+
+The state is bistable. Viewers are admitted until they and the refusals fill the core. Once a refusal takes over 1 s, its client reconnects, which costs more than the refusal, and the core stays full until the playing viewers have dropped out.
+Two things remain to be tried: stop admitting well before saturation while many opens are refused, and refuse on the HTTP thread, before the token is checked and the body parsed.
 
 ### Calls starved behind HTTP
 
