@@ -75,7 +75,7 @@ The audit's own mistakes, corrected after review by someone else where a check w
 
 ## The runs on `65d0679`
 
-Seeds 4201 to 4203; [the figures](../docs/promises.md#results). The two upgrades had no violation.
+Seeds 4201 to 4203, each on seven virtual machines, with 240,000 to 288,000 requests and 130 to 143 faults, power losses among them. The two upgrades had no violation.
 
 | | Finding | Evidence | Fix |
 |---|---|---|---|

@@ -40,6 +40,7 @@ and all 28 earlier workloads are byte-identical (seeds 1 and 77, with 6 and 25 h
 | 38 | A host that learned of a release and a removal together logged `task_failed`. | 2 `host_failed`, both at a reconnection to etcd |
 | 39 | An upload whose generated torrent had been lost could never be added again, and every backup then failed. | `playhead add` failed for two minutes on a healthy fleet |
 | 40 | A link's subtitle request that was held while its film moved to another profile got a 409. | 1 `refusal_not_retryable`, with GStreamer in an upgrade |
+| 41 | A film that is removed during a backup stays in its catalogue without files, so the restore exits with 1. | 1 `command_failed` |
 
 Findings 34 to 39 are fixed. The fix of 38 follows from reading the code, and has no test.
 
@@ -51,7 +52,24 @@ Findings 34 to 39 are fixed. The fix of 38 follows from reading the code, and ha
 - A revocation that the small side of a partition has answered with 202 was expected to bind the large side, which cannot know it.
 - A removal of a device on a site that was cut off got 404, which was a documented stale read. Since the fix of 37 it is refused, and the check requires that.
 - Three x264 hosts that each claimed four cores shared four, on a machine with a load of 80. One found itself sick twice without an injected fault,
-  which gave 5 violations of P4. The hosts now divide the cores.
+  which gave 5 violations of P4. Dividing the cores among the hosts was not enough: workers run at a low priority, and still got 15% of a core
+  beside other work. Only the run that had its cores to itself was free of that.
 - The restored host has another encoder profile, and refuses a film until that has moved. The reader did not retry.
 - `Path.glob()` failed on a directory that the host had just deleted, which ended two runs. In a third, etcd died of SIGHUP while it was paused,
   because the shell that had started the audit had exited; use `setsid`.
+
+## The runs
+
+All were local, on four cores of a machine whose 32 had a load of 30 to 120.
+
+| Seeds | Hosts, encoder | Violations |
+|---|---|---|
+| 2, 3, 402, 406, and `test_audit.py` | 3, simulated, as in CI | Seed 2: the balancer mishandled absolute URLs. The others: none |
+| 101, 102, 103, 403, 404 | 6, simulated | Findings 34 (101) and 38 (403). The others: none |
+| 501, 601, 701, 801 | 6, simulated, with partitions | 501: findings 37 and 38, and the 202. 601: the 404 of a removal. 701, before the fix of 37, with the stricter check: 3 `confirmed_position_lost`. 801: none |
+| 201, 401, 405 | 4, simulated, upgraded from fd916d25 | 201: the audit asked fd916d25 for adaptive links, and its film was too short to need an encoder. 401: finding 36, and a link at the wrong host. 405: none |
+| 603 | 3, x264, upgraded | Finding 40; sick hosts; the restored films' reader |
+| 702, 802, 803 | 3, x264 | 702: the comparison of `mdat` boxes, and sick hosts. 802: sick hosts, with 7 `change_without_cause`, 3 `starved` and 2 cut streams. 803: finding 41 |
+| 1, 202, 301, 602 | Unfinished | The first three by the audit's own failures, and 602 by finding 39 |
+
+Only three hosts have completed a retirement under load, in seeds 103 and 404. In seed 801, none did within its 25 s.
