@@ -259,6 +259,7 @@ def test_a_film_that_is_removed_during_a_backup_is_no_failure(environment, host,
         get_output(run_on_host(host, "remove", film_id))
         relay.byte_limit = math.inf
         assert command.wait_for_exit() == 0 and "removed meanwhile" in command.read_log()
+    assert get_output(run_on_host(environment.start_host(), "restore", tmp_path / "backup")).startswith("0 films")
 
 
 def test_a_damaged_file_is_not_restored_and_is_copied_again(environment, host, film, tmp_path):

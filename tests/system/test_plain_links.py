@@ -316,7 +316,10 @@ def test_pause_beyond_the_timeouts_cuts_no_interval_short(environment, dense_fil
 def test_stopping_host_finishes_an_interval_and_redirects_the_next(environment, dense_film):
     host, link = start_source_link(environment, dense_film, {})
     urls = [urljoin(link, f"source/interval-{number}.m4s") for number in (0, 1)]
-    expected = [send_request("GET", url).content for url in urls]
+    expected = [
+        send_request("GET", urls[0], headers={"User-Agent": "VLC/3"}).content,
+        send_request("GET", urls[1]).content,
+    ]
     response = open_unread_response(urls[0], "VLC/3")
     with ThreadPoolExecutor() as pool:
         exit_code = pool.submit(host.stop)

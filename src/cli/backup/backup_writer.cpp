@@ -25,6 +25,7 @@ constexpr std::int64_t read_size = FleetClient::read_size;
 /// Their product bounds the memory. One film is verified while the other is read.
 constexpr std::size_t concurrent_film_count = 2;
 constexpr std::size_t concurrent_read_count = 4;
+constexpr int max_pass_count = 5;
 
 std::int64_t query_modification_time(const fs::path& path) {
   return fs::last_write_time(path).time_since_epoch() / std::chrono::nanoseconds(1);
@@ -38,13 +39,10 @@ class BackupWriter {
         directory_(command.get_argument("DIRECTORY"), BackupDirectory::Access::write) {}
 
   int run() {
-    export_failures_ = export_fleet_state(client_, directory_, std::bind_front(&BackupWriter::report_failure, this));
-    const JsonLines catalogue(directory_.find_metadata(BackupDirectory::catalogue_name).value());
-    reporter_.set_film_count(catalogue.size());
-    run_in_parallel(catalogue.size(), concurrent_film_count, [&](std::size_t index) {
-      back_up_and_report(catalogue.read_line(index));
-      reporter_.count_finished_film();
-    });
+    // The catalogue must not list a film that was removed before its files were copied.
+    for (int pass_index = 0; pass_index < max_pass_count && is_catalogue_stale_.exchange(false); ++pass_index) {
+      back_up_fleet();
+    }
     directory_.write_checksum_list();
     reporter_.print_result(fmt::format("{} films are backed up; {} copied, {} failed", film_count_.load(),
                                        format_bytes(copied_bytes_), failure_count_.load()));
@@ -52,6 +50,18 @@ class BackupWriter {
   }
 
  private:
+  void back_up_fleet() {
+    film_count_ = 0;
+    failure_count_ = 0;
+    export_failures_ = export_fleet_state(client_, directory_, std::bind_front(&BackupWriter::report_failure, this));
+    const JsonLines catalogue(directory_.find_metadata(BackupDirectory::catalogue_name).value());
+    reporter_.set_film_count(catalogue.size());
+    run_in_parallel(catalogue.size(), concurrent_film_count, [&](std::size_t index) {
+      back_up_and_report(catalogue.read_line(index));
+      reporter_.count_finished_film();
+    });
+  }
+
   void report_failure(const std::string& message) {
     ++failure_count_;
     reporter_.print_message(message);
@@ -80,6 +90,7 @@ class BackupWriter {
       }
       if (error.get_code() == ErrorCode::not_found &&
           error.what() == std::string(make_missing_film_error(record.id).what())) {
+        is_catalogue_stale_ = true;
         reporter_.print_message(fmt::format("skipped {} ({}): it has been removed meanwhile", record.title, record.id));
       } else {
         report_failure(fmt::format("{} ({}) is not backed up: {}", record.title, record.id, error.what()));
@@ -217,6 +228,7 @@ class BackupWriter {
   /// The fleet's messages about the films whose torrents it has lost.
   std::string export_failures_;
   std::atomic<std::int64_t> copied_bytes_ = 0;
+  std::atomic<bool> is_catalogue_stale_ = true;
   std::atomic<int> film_count_ = 0;
   std::atomic<int> failure_count_ = 0;
 };

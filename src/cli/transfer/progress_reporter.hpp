@@ -24,7 +24,7 @@ class ProgressReporter {
   /// `activity` is such as "hashing film.mkv".
   void report_progress(const std::string& activity, std::int64_t done_bytes, std::int64_t total_bytes);
   /// Call it before other threads use this object.
-  void set_film_count(std::size_t film_count) { film_count_ = film_count; }
+  void set_film_count(std::size_t film_count) { film_count_ = finished_count_ + film_count; }
   void count_finished_film();
 
  private:
