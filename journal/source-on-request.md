@@ -61,12 +61,12 @@ and shows where saving wins: from about eight plays of a segment on. On request,
 
 Once the film has been scanned, its workers take 0.0017 to 0.0019, and no viewer stalled in three runs.
 
-A seek in 2160p HDR misses the goal of 30 ms at p99, with 33 to 35 ms over a median of 12. In the 1080p film, the ten slowest sampled
+At first, a seek in 2160p HDR missed the goal of 30 ms at p99, with 33 to 35 ms over a median of 12. In the 1080p film, the ten slowest sampled
 seeks all had an index that is a multiple of 16, which is where the benchmark's appended clips begin, and their jobs took 16 to 27 ms of CPU
 time instead of 2. The guess was their in-band parameter sets. Timing each seek point in a worker alone (scanned, 200 s of that
 film) speaks against it: those jobs take 5 to 6 ms and seven reads of up to 1 MiB, the others about 1 ms and one to three, and segment 0 is as
 slow. Every seek point of the HDR film takes 3 to 4 ms and five to seven reads, and its copied audio 2 ms, with no outlier. So the cost follows the
-bytes read, and the HDR tail is not in the worker's parsing. The host's part has not been traced.
+bytes read, and the HDR tail is not in the worker's parsing. [The cause](#the-tail-of-a-seek) was found later.
 
 The event loop takes over half of the proxy's time, so it is the next limit. The floor is about 0.001: one read, one checksum, the
 worker's 0.0006 and one send.
@@ -94,7 +94,12 @@ a viewer's first seeks each reached a worker that had to open the film and touch
 | The host's, ms | 11.1, 10.9, 11.3 | 10.5, 10.9, 10.5 |
 | First byte, p50 / p99, ms | 28 / 59, 28 / 61, 21 / 48 | 21 / 44, 20 / 33, 21 / 46 |
 
-What remains is mostly copying. A segment of 5 MB is copied eight times before its first byte is sent: from the page cache, into and out of shared memory, into
+On EPYC cores, one host's p99 fell from 33 to 35 ms to 15 and 16 ms ([figures](../docs/encoders.md#segments-made-on-request)). The two builds were not
+timed alternately there. Through a second host the median doubles, and the p99 was 50 and 71 ms, with two fleets on six cores. The whole segment crosses a TLS connection before
+the edge sends its first byte, which is the likely cause of the median. Neither that nor the tail has been traced, and no run had cores of its own. On a link of 1 Gbit/s, 5 MB alone
+take 40 ms, so only forwarding a segment while it arrives can meet 30 ms there.
+
+What remains on one host is mostly copying. A segment of 5 MB is copied eight times before its first byte is sent: from the page cache, into and out of shared memory, into
 the block cache, into packets, into the segment, and through shared memory again. Three of those could go: the block cache could keep the received buffers, the worker could
 write the segment into shared memory, and the host could read into it. At about 10 GB/s the eight take 4 ms, and five would take 2.5.
 

@@ -46,6 +46,7 @@ Three simulated runs of six real hosts, with two viewers at triple speed, seeks 
 
 `bench/costly_film.py` plays two minutes with x264 on hosts that have cores of their own. In one run on three hosts of four EPYC cores, the
 viewer waited 4.04 s for 1080p and never stalled. Two hosts encoded, for 549 core-seconds, and the sampled segments equalled the reference.
+A later run, beside other load, waited 4.57 s and never stalled either. Three hosts encoded, for 792 core-seconds.
 
 ## What went wrong
 
