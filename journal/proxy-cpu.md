@@ -134,3 +134,6 @@ filled with entries that nobody read again. Entries now expire, which halved the
 | Linking with `--icf=safe --gc-sections` | | 0.9 less code | Dropped |
 
 Not caching local chunks would save about 10 MB in a scaled run, where a chunk of 1 MiB serves a viewer for minutes. At full size it would read each chunk more than twice.
+
+On 250 hosts, [CPU time is below 61b6f20's](../docs/performance.md#the-proxys-cost), and memory is 9 MB above it. The warm p99 is 55 ms against 27, and 74 against 25 among transcodes
+alone, so remuxing on request does not explain it. Its cause was not found. Both builds left waits unserved in that run, two and four, with maxima of 16 and 33 s.

@@ -97,3 +97,6 @@ On idle EPYC cores, in three alternating runs of `bench/serve_throughput.py --du
 With [the cheaper suspension and path](proxy-cpu.md#scaled-hosts), and a read that spawns no task, the flat part fell from 35 to 26% of the profile. `sendmsg` has 37%,
 `pread` 23% and the checksum 6%. A buffer aligned to the page made `pread` no faster on a Xeon (89 to 117 µs for 0.7 MB, against 93 to 107), and nor did one that
 stays in the processor's cache: the copy is bound by reading the page cache.
+
+I expected that to pass half of nginx's rate. Three runs on an EPYC gave 35 to 36%, and 53 to 67% within the cache, both below the earlier runs. That machine had 12 other cores
+encoding, and no earlier build ran beside it, so a regression is not excluded. By the profile, the two copies, the zeroing and the hash alone take 1.5 to 2 times nginx's CPU time.
