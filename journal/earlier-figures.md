@@ -296,3 +296,74 @@ All seeks are exact. A cell has the pooled p50 / p99, the p99 of each run, and t
 | `seek-2x` | 368 | 1.57 / 2.71; 2.77, 2.53, 2.33; 0.77% | 1.60 / **2.90**; 2.92, 2.53, 2.65; 0.09% |
 
 On the evenly sending peers of `seek-2x`, the p99 is 0.2 s longer than in 0.1.0, and the stalls are a tenth.
+
+## Fleets in release 0.3.0
+
+Its simulator understated the encoder's cost, and its kept films [did not count as kept](target-runs.md). Waits are in seconds, as p50 / p99 (count).
+
+### 100 hosts at full cost
+
+Each host was pinned to four cores of an eight-core machine, with its store in memory, and 12 more machines ran the swarms and 1,500 viewers.
+Each column is one run of seed 9001, which was not used for tuning. None had a violation. Missed targets are in bold.
+
+| | `evening-library` | `evening-loss` | `evening-release` | Target for p99 |
+|---|---|---|---|---|
+| The source | Kept | Kept; ten hosts die for good | In the swarms | |
+| Cold | 0.28 / **1.29** (301) | 0.29 / 1.30 (300) | 1.05 / **4.12** (359) | 1.2; from swarms 2.5 |
+| Its floor | 0.23 / 1.18 | 0.23 / 1.18 | 0.61 / 1.99 | |
+| Its excess | 0.06 / **0.32** | 0.06 / 0.27 | 0.33 / 2.27 | 0.3 on kept films |
+| Cold seek with a tolerance, in `source` | 0.07 / **0.26** (82) | 0.07 / 0.16 (82) | 1.25 / 5.05 (82) | 0.25 on kept films |
+| The same in a transcode | 0.44 / **0.87** (88) | 0.41 / 0.86 (87) | 1.29 / 4.26 (81) | 0.75 on kept films |
+| Cold switch | 0.43 / 1.54 (64) | 0.43 / 1.53 (64) | 0.43 / 1.71 (64) | |
+| Warm | 0.03 / 0.24 (3,879) | 0.03 / **0.21** (3,880) | 0.04 / **0.32** (3,821) | 0.05 above the next row |
+| Bare transfer over the same tunnels | 0.03 / 0.22 | 0.03 / 0.10 | 0.03 / 0.11 | |
+| Waits over 4 s; unserved | 0; 0 | 0; 0 | 6; 0 | |
+| Stall ratio | Under 0.001% | Under 0.001% | 0.008% | |
+| Proxy per host: cores; peak memory | 0.12; 192 MB | 0.15; 193 MB | 0.25; 220 MB | |
+
+Below 100 waits, the p99 is the maximum.
+
+- On kept films, the slowest waits are exact seeks and switches in 1080p that decode up to 10 s from a keyframe first. The longest took
+  1.54 s, with a floor of 1.43 s.
+- About one loss of ten hosts in six includes all three copies of one of the 255 films. In this one, no viewer lost its film.
+- Every wait of over 4 s in `evening-release` was a download.
+
+### 45 viewers a host
+
+`evening-dense`, seeds 9401 to 9403, on 20 four-core machines at full cost, [alternating with 0.2.0](proxy-cpu.md#alternating-runs-on-20-hosts)
+on the same machines. No run of this release had a violation, a fallback or an unserved wait, and all stalled below 0.001%.
+
+| | This release | 0.2.0 |
+|---|---|---|
+| Cold | 0.28 / 1.45 (576) | 0.38 / 1.76 (587) |
+| Its excess | 0.10 / 0.29 | 0.15 / 0.88 |
+| Cold seek with a tolerance, in a transcode | 0.41 / 0.80 (129) | 0.48 / 1.13 (135) |
+| The same in `source` | 0.10 / 0.24 (176) | 0.15 / 0.39 (179) |
+| Warm | 0.02 / 0.15 (7,211) | 0.03 / 0.12 (7,200) |
+| Warm p99 above that of a bare transfer, by run | 96, 71, 56 ms | 40, 53, 33 ms |
+| The proxy's cores per host, by run | 0.249, 0.249, 0.251 | 0.258, 0.272, 0.277 |
+
+The workers use 1.8 to 2.1 cores a host. At that density, 45,000 viewers need 1,000 hosts. The workload assumes kept films, 70% of them with a `source` rendition, and
+13% of the viewers on unsaved films. At 90 viewers a host (`evening-overload`), viewers are refused.
+
+### Faults and overload
+
+Each run had six hosts. Except in the scaled runs, each host had a four-core machine and burned real CPU.
+
+| Workload | Runs | Cold | Waits over 4 s; unserved | Stall ratio | Violations |
+|---|---|---|---|---|---|
+| `evening-faults`, scaled | 10 | 0.71 / 2.11 (257) | 0 of 3,583; 0 | 0.002%; 0.006% in the worst run | 0 |
+| `evening-faults-overlapping`, scaled | 10 | 0.80 / 12 (266) | 62 of 3,583; 0 | 0.10%; 0.25% in the worst run | 0 |
+| `evening-overload`, a quarter of the bytes | 3 | 0.33 / 1.65 (342) | 0 of 6,183; 0 | 0.011%; 0.019% in the worst run | 0 |
+| `evening-cold-source` | 1 | 0.86 / 79 (130) | 54 of 265; 38 | 0.015% | 0 |
+| The same with links of 300 Mbit/s | 3 | 1.62 / 93 (364) | 155 of 786; 99 | 0.28%; 0.32% in the worst run | 0 |
+| The same, two further seeds | 2 | 2.34 / 91 (152); 2.90 / 84 (153) | 198 of 558; 151 | 1.4%; 1.5% | 0 |
+
+The seeds are 36001 and up for [the scaled runs](fault-runs.md), 9101 and up for the others, and 9102 for the single run.
+The overlapping faults take up to four of the six hosts at once and destroy
+both copies of many segments, which must then be downloaded and encoded again. Of their 62 long waits, 40 are mostly refusals
+and 20 mostly download.
+
+The last four rows exceed the capacity on purpose. In `evening-overload`, refused viewers accept a lower rendition. In
+`evening-cold-source` nearly every long wait is a refusal, most of them [for the swarm](../docs/planner.md#hosts-and-admission) of one of the three
+most popular films, and the encoders use only 1.3 to 1.6 cores a host.

@@ -24,3 +24,8 @@ last. The host that replied last would often be a popular one.
 
 **Wrong guess.** Every method was forwarded at first, because handlers must be idempotent. A review found one that is not: the second approval of a pairing code fails, and that error
 could arrive first. Duplicates had been too rare for it to show. Now only the short calls within a viewer's wait are forwarded.
+
+## Result
+
+On 300 hosts, opens fell from 0.24 / 0.87 s to 0.15 / 0.68 s (p50 / p99 of 6,000), and warm waits from 0.069 / 0.32 to 0.050 / 0.28 s. Those are single runs, with other seeds, fewer hosts on a
+machine and many other changes between them, so this change's own share is unknown. A run that was meant to show it was lost to stalled machines. The warm p99 still misses 0.1 s.

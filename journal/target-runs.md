@@ -33,3 +33,32 @@ It is repeated with that change, beside the run on 1,000 hosts.
 | 30 µs an event on one thread, over half of it in comparisons of hexadecimal ids in ordered maps | Hash maps for the largest tables, and six threads, each with its own checks and its own record of the faults |
 
 Dropping the jobs that no wait needs would have shrunk the digests by half, but the check for starvation reads them.
+
+`merge` then took 25 s for 300 hosts and 134 s for 1,000, on eight cores; the latter had 2.4 GB resident after 100 s. The digests of 1,000 hosts are 2.9 GB, or 284 MB compressed.
+
+## Runs
+
+One run a row, in order. Waits are p50 / p99 in seconds; `docs/scaling.md` has the latest of each size.
+
+| Hosts | Cold | Opens | Violations | What it found |
+|---|---|---|---|---|
+| 300 | 0.05 / 0.61 | 0.24 / 0.87 | 68 | [First calls](first-calls.md) take four round trips. The checker did not know that an edge follows a stock player's switch with a delay |
+| 12 | 0.14 / 2.32 | 0.20 / 0.85 | 12 | A link's backward seek did not count as waiting. Remux jobs queued behind one worker, and an edge paid the hedge's delay for each segment |
+| 300 | 0.04 / 1.04 | 0.21 / 0.94 | 270 | Nothing: its machines lost up to 79% of their time to their hypervisors |
+| 1,000, a lost site | 0.05 / 7.92 | 0.53 / 3.28 | 687 | The median machine was 76% busy before the loss, so the waits say little. After 120 s a host had served its peers 1,974 reads of the catalogue, against about 200 on 300 hosts, and had 2,176 connections. Peers now exchange only the entries that differ, which has not been measured at that size |
+| 12 | 0.06 / 1.79 | 0.16 / 1.18 | 0 | The tail is one stock viewer of 2160p HDR, and an exact seek at 60 Mbit/s |
+| 12, a lost site | 0.15 / 12.7 | 0.21 / 1.44 | 7 | Stock players that time out choose 360p, which is unsaved, so the workers' load rose from 1.5 to 2.3 cores a host |
+| 100 | 0.04 / 0.40 | 0.16 / 0.71 | 0 | |
+| 300 | 0.03 / 0.48 | 0.15 / 0.68 | 10 | See below |
+
+The last two runs had 17 hosts a machine. They were to show whether the fixes had removed the violations, and how a host's cost grows: by 1% in CPU time and 8% in messages.
+
+- Nine violations are changes of placement. Six hosts had called themselves slow during the import, at latencies of 21 to 112 ms. The five examples are on two of those, 13 s into the run, and name an open as
+  the cause; by reading, the hosts had recovered and taken their films back.
+- One is a stock viewer whose seek in `source` changed to an unsaved transcode midway. The checker looked only for jobs of `source`.
+
+## The rig
+
+- A machine's disk holds 24 GB, and a host at full cost needs up to 30. One btrfs over a file on that disk and one in memory gave 43 GB. Some reads then come from memory.
+- 24 scaled hosts saturate an eight-core machine at 1,000 hosts, of which its tunnels take 1.4 cores. With 17, most machines were under half busy at 300.
+- Twelve hosts give about 20 cold transcodes a run, so one viewer decides the tail. Pool seeds.
