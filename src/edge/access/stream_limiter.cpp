@@ -28,6 +28,7 @@ StreamLimiter::StreamLimiter(Rpc& rpc, Membership& membership, std::int64_t max_
 void StreamLimiter::record_playback(const ViewingId& id, TimePoint time) {
   if (max_stream_count_ > 0) {
     unreported_[id.claims.member][id.key.value] = time;
+    local_streams_.try_emplace(id.key.value, time, time).first->second.played_at = time;
   }
 }
 
@@ -48,10 +49,12 @@ std::vector<std::string> StreamLimiter::apply_report(const Report& report) {
   }
   const TimePoint now = loop_.now();
   std::map<std::string, Stream>& streams = streams_[report.first];
-  for (const auto& [key, age] : report.second) {
-    if (age && *age < stream_timeout) {
-      Stream& stream = streams.try_emplace(key, now - *age, now - *age).first->second;
-      stream.played_at = std::max(stream.played_at, now - *age);
+  for (const auto& [key, ages] : report.second) {
+    if (ages && ages->second < stream_timeout) {
+      Stream& stream = streams.try_emplace(key, now - ages->first, now - ages->second).first->second;
+      // The delay of a report makes its times later.
+      stream.started_at = std::min(stream.started_at, now - ages->first);
+      stream.played_at = std::max(stream.played_at, now - ages->second);
     }
   }
   std::vector<Stream*> active;
@@ -98,10 +101,13 @@ Task<> StreamLimiter::report_periodically() {
     for (const auto& [member, viewings] : std::exchange(unreported_, {})) {
       Report report{member, {}};
       for (const auto& [key, played_at] : viewings) {
-        report.second[key] = played_at ? std::optional(now - *played_at) : std::nullopt;
+        report.second[key] = played_at
+                                 ? std::optional(std::pair(now - local_streams_.at(key).started_at, now - *played_at))
+                                 : std::nullopt;
       }
       loop_.spawn(send_report(std::move(report)));
     }
+    std::erase_if(local_streams_, [now](const auto& entry) { return entry.second.played_at + stream_timeout <= now; });
     std::erase_if(refused_, [now](const auto& entry) { return entry.second <= now; });
     for (auto& streams : std::views::values(streams_)) {
       std::erase_if(streams, [now](const auto& entry) {

@@ -21,8 +21,8 @@ class StreamLimiter {
   void require_within_limit(const ViewingId& id);
 
  private:
-  /// A member's viewings, each with how long ago it played if this host knows that.
-  using Report = std::pair<AccountId, std::map<std::string, std::optional<Duration>>>;
+  /// A member's viewings, each with how long ago it first and last played, if this host knows that.
+  using Report = std::pair<AccountId, std::map<std::string, std::optional<std::pair<Duration, Duration>>>>;
 
   struct Stream {
     TimePoint started_at;
@@ -43,6 +43,8 @@ class StreamLimiter {
   std::int64_t max_stream_count_;
   /// What this host has seen since its previous reports.
   std::map<AccountId, std::map<std::string, std::optional<TimePoint>>> unreported_;
+  /// The viewings that have recently played at this host.
+  std::map<std::string, Stream> local_streams_;
   /// The viewings that this host refuses, each until a time.
   std::map<std::string, TimePoint> refused_;
   /// The streams of the members whose first host this is.
