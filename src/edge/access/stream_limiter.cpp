@@ -25,10 +25,10 @@ StreamLimiter::StreamLimiter(Rpc& rpc, Membership& membership, std::int64_t max_
   }
 }
 
-void StreamLimiter::record_playback(const ViewingId& id, TimePoint time) {
+void StreamLimiter::record_playback(const ViewingId& id, TimePoint start_time, TimePoint time) {
   if (max_stream_count_ > 0) {
     unreported_[id.claims.member][id.key.value] = time;
-    local_streams_.try_emplace(id.key.value, time, time).first->second.played_at = time;
+    local_streams_.try_emplace(id.key.value, start_time, time).first->second.played_at = time;
   }
 }
 

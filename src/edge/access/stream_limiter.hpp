@@ -15,8 +15,8 @@ class StreamLimiter {
   /// A `max_stream_count` of 0 is no limit.
   StreamLimiter(Rpc& rpc, Membership& membership, std::int64_t max_stream_count);
 
-  /// Notes that the viewing's player was playing at `time`.
-  void record_playback(const ViewingId& id, TimePoint time);
+  /// Notes that the viewing's player was playing from `start_time` to `time`.
+  void record_playback(const ViewingId& id, TimePoint start_time, TimePoint time);
   /// Notes that this host serves the viewing. Throws ErrorCode::viewing_closed if it has been displaced.
   void require_within_limit(const ViewingId& id);
 

@@ -139,7 +139,7 @@ void ProgressRecorder::update_link(Playback& playback) {
   if (const std::optional<double> position_s = playback.estimator.get_position_s();
       position_s && position_s != playback.position_s && !playback.is_taking_over) {
     set_position(playback, *position_s);
-    limiter_.record_playback(playback.id, loop_.now());
+    limiter_.record_playback(playback.id, loop_.now(), loop_.now());
   }
 }
 
@@ -163,7 +163,7 @@ void ProgressRecorder::read_statements() {
     playback.is_urgent = playback.is_urgent || !is_playing || !playback.is_attached || previous != playback.generation;
     set_position(playback, playhead.get_position_s(std::min(loop_.now(), playhead.stated_at + max_clocked_time)));
     if (is_playing && playback.is_attached) {
-      limiter_.record_playback(playback.id, playhead.stated_at);
+      limiter_.record_playback(playback.id, viewing->playing_since.value_or(playhead.stated_at), playhead.stated_at);
     }
   }
 }

@@ -121,6 +121,9 @@ std::shared_ptr<Viewing> ViewingTable::merge_statement(const ViewingId& id, cons
     // Another host may have served the segment.
     viewing->unserved_since.reset();
   }
+  viewing->playing_since = playhead.statement.state == PlaybackState::playing
+                               ? std::optional(viewing->playing_since.value_or(playhead.stated_at))
+                               : std::nullopt;
   viewing->playhead = {playhead.statement, playhead.stated_at, id.claims.member,
                        playhead.was_established || viewing->playhead.is_established()};
   restart_expiry_timer(*viewing);

@@ -21,6 +21,8 @@ struct Viewing {
   TimePoint created_at;
   /// The highest statement that this host has seen.
   Playhead playhead;
+  /// The time of the first of the latest consecutive statements that say `playing`.
+  std::optional<TimePoint> playing_since;
   bool is_closed = false;
   /// Requested, and then replaced, when the generation rises or the viewing closes or expires.
   std::stop_source generation_ended;
