@@ -91,7 +91,7 @@ returns the endpoint that has passed. No test reproduces the race.
 ## Runs on one machine
 
 With 99 hosts the simulator's relay needs more than 20,000 descriptors, so `bench/site_faults.py` splits each run into parts on loopback addresses.
-[The figures](../docs/sites.md#measurements) of the outages are from 5a4ac878 and ec7f8269, and the others from a545056e. Those two earlier builds had a cold p99 of 1.63 s with slow hosts (239 waits, 23 violations),
+[The figures](../docs/sites.md#measurements) of the outages and the doubling are from 4fdf6b51, and the others from a545056e. The earlier builds 5a4ac878 and ec7f8269 had a cold p99 of 1.63 s with slow hosts (239 waits, 23 violations),
 1.53 s in a restart (311) and 2.22 s in a doubling (265). Since then first fragments are streamed, the simulator's films are really kept, the cost model has changed and the proxy needs less CPU time, and none of that was measured apart.
 In a restart of 30 hosts on a busy machine, the slowest waits were starts of workers, which a scaled run makes on demand: 0.5 to 1.3 s there, and 0.2 s on an idle machine.
 
@@ -113,7 +113,17 @@ nothing, because every open outlasts the simulated player's timeout of 1 s. Host
 In the run of a545056e, six waits lasted from 156 s or later to the end. In the three longest, a job had begun at once and never ended. The history was not kept, and two smaller runs
 overloaded their cores, so the cause comes from reading the code. A failed read makes a chunk unreadable for the owner until the film's next check, and so does a survey that misses the holders. While a film's copies move, its checks end
 unsettled, and their interval doubles up to 10 minutes. The last host had joined at 140 s, so no change of membership brought a check forward. The first failed read, and an open film that is not readable, now reset that backoff.
-A test in virtual time failed without this. Why a read or a survey failed in the first place is not known.
+A test in virtual time failed without this.
+
+**That was a real bug, but not this one's cause.** The cold p99 of that run was 40.6 s, with one `starved` violation. With the fix (4fdf6b51), three waits for two films were still unserved, after 65, 44 and 11 s, all refused as
+`swarm_unavailable`. One film had a new owner at 82 s and another at 88 s, both hosts that had just joined. They logged `swarm_unavailable` 7 s later, so both had joined the swarm of a kept film, and the last was still refusing at 223 s.
+From 76 s on, no host logged `source_at_risk` for it. The next step is to keep such a run's history, and to print that owner's `copies`. Two guesses are untested: the survey of the first 16 hosts misses the old holders, or
+only the `LibrarySource` lacks them.
+
+### Moves after a site's return
+
+Six outages had 25 `placement_changed` violations: none in seeds 4801 and 4802, 12 in the next two and 13 in the last two. The two that were printed are moves at 157.1 s, on two owners, off two hosts that were "unreachable".
+The machine was at least a third idle. The histories were not kept, so it is open whether those hosts were suspected wrongly or had lost their leases when the site's member of etcd resumed.
 
 ### Halving
 
