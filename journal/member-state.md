@@ -136,3 +136,9 @@ The guess that sorting was most of the rebuild was wrong. Ignoring other changes
 
 Two listings had maxima of 102 and 104 ms. Formatting WebDAV's dates with `strftime`, and computing a link's size once, took its p50 from 44 to 28 ms. Decoding a record without
 its prefix, instead of renaming each key, took that of a member with 5,000 films from 46 to 41 ms. Both are single runs under different loads, so the second gain may be noise.
+
+## Which stream is the oldest
+
+The system test of the stream limit once ended the newer of two streams. A stream's start was the latest playback in its first report, so two that began within 2 s were ordered by chance.
+Reporting the first sampled playback still failed in 3 of 24 runs under load, because the recorder samples only a viewing's latest statement. With the time of the first `playing` statement, 48 of 48 passed.
+The time of the open would have ended another device's stream while a player reopens.
