@@ -109,14 +109,6 @@ void exit_after_shutdown_timeout(const std::stop_token& stop) {
   }
 }
 
-/// The short calls within a viewer's wait. Each gives a right answer also when it runs twice at once.
-std::set<std::string> list_forwarded_methods() {
-  return {"edge.confirm_statement", "edge.exchange_statement",    "edge.probe_load",        "edge.relay_seek_point",
-          "encoder.get_load",       "jobs.make_unsaved_segment",  "library.locate_film",    "library.read_chunk",
-          "owner.find_seek_point",  "owner.list_slow_renditions", "owner.update_playheads", "segments.fetch_segment",
-          "segments.list_saved"};
-}
-
 /// The composition root. Each member may refer to those before it.
 class Host {
  public:
@@ -285,7 +277,7 @@ class Host {
 
   HttpServer server_{loop_, parse_host_port(config_.listen), config_.http};
   HostInfo info_ = describe_local_host(config_, server_.get_address());
-  SocketRpc rpc_{loop_, info_.id, secrets_, {std::bind_front(&Host::find_remote_site, this), list_forwarded_methods()}};
+  SocketRpc rpc_{loop_, info_.id, secrets_, std::bind_front(&Host::find_remote_site, this)};
   Storage storage_{loop_, convert_data_directory(get_system_disk(), directory_), config_.store};
   Cluster cluster_{loop_, rpc_, storage_, info_, directory_, make_cluster_options(config_)};
   LegacyCatalogue legacy_catalogue_{cluster_.get_film_catalogue()};

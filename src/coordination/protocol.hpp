@@ -193,8 +193,8 @@ struct RunHandover {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunHandover, epoch, locations)
 
-inline constexpr OwnerMethod<PlayheadBatches, PlayheadAcknowledgement> update_playheads_method{
-    "owner.update_playheads"};
+inline constexpr OwnerMethod<PlayheadBatches, PlayheadAcknowledgement> update_playheads_method{"owner.update_playheads",
+                                                                                               Forwarding::allowed};
 /// The same, answered by a host that merges the calls of many edges into one.
 inline constexpr decltype(update_playheads_method) relay_playheads_method{"edge.relay_playheads"};
 inline constexpr OwnerMethod<SegmentKey, PollReply> wait_for_segment_method{"owner.wait_for_segment"};
@@ -206,9 +206,10 @@ inline constexpr OwnerMethod<SegmentKey, std::optional<HostId>> find_encoder_met
 /// For a segment that counts as saved and cannot be fetched. The reply is empty if it will be encoded again.
 inline constexpr OwnerMethod<SegmentKey, Bytes> recover_segment_method{"owner.recover_segment"};
 /// The reply is nullopt if the range has no seek point.
-inline constexpr OwnerMethod<SeekQuery, std::optional<SegmentIndex>> find_seek_point_method{"owner.find_seek_point"};
+inline constexpr OwnerMethod<SeekQuery, std::optional<SegmentIndex>> find_seek_point_method{"owner.find_seek_point",
+                                                                                            Forwarding::allowed};
 inline constexpr OwnerMethod<NoMessage, std::vector<RenditionId>> list_slow_renditions_method{
-    "owner.list_slow_renditions"};
+    "owner.list_slow_renditions", Forwarding::allowed};
 /// The replies to these three are bodies of the HTTP API; see OwnerClient.
 inline constexpr OwnerMethod<SegmentKey, Json> explain_wait_method{"owner.explain_wait"};
 inline constexpr OwnerMethod<NoMessage, Json> describe_film_method{"owner.describe_film"};
@@ -216,7 +217,7 @@ inline constexpr OwnerMethod<std::vector<RenditionId>, Json> prepare_film_method
 /// The reply is the last version that the owner sent without knowing of the segment.
 inline constexpr OwnerMethod<SegmentReport, PlanVersion> report_segment_method{"owner.report_segment"};
 inline constexpr OwnerMethod<RunHandover, NoMessage> adopt_runs_method{"owner.adopt_runs"};
-inline constexpr RpcMethod<NoMessage, HostLoad> get_load_method{"encoder.get_load"};
+inline constexpr RpcMethod<NoMessage, HostLoad> get_load_method{"encoder.get_load", Forwarding::allowed};
 /// Replaces a film's runs in HostLoad::queue.
 inline constexpr RpcMethod<std::pair<FilmId, std::vector<QueuedRun>>, NoMessage> queue_runs_method{
     "encoder.queue_runs"};

@@ -22,7 +22,8 @@ RpcOwnerClient::RpcOwnerClient(EventLoop& loop, Rpc& rpc, Membership& membership
       forwarder_(loop, rpc.get_local_host(), membership, catalogue, router_),
       poller_(loop, rpc, router_, forwarder_),
       relay_(loop, rpc, router_),
-      seek_points_(loop, rpc, router_, find_seek_point_method, {"edge.relay_seek_point"}, seek_point_timeout),
+      seek_points_(loop, rpc, router_, find_seek_point_method, {"edge.relay_seek_point", Forwarding::allowed},
+                   seek_point_timeout),
       wait_reasons_(loop, rpc, router_, explain_wait_method, {"edge.relay_wait_reason"}),
       slow_renditions_(loop, rpc, router_, list_slow_renditions_method, {"edge.relay_slow_renditions"}),
       encoder_hosts_(loop, rpc, router_, find_encoder_method, {"edge.relay_encoder"}, poll_duration + 1s) {}

@@ -15,7 +15,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnsavedSegmentRequest, key, is_viewer_waiting
 
 /// Replies with a segment for which is_made_on_request() holds, made from the library. Throws ErrorCode::over_capacity
 /// if the caller should use saved segments of the film instead, which spread its viewers over the fleet.
-inline constexpr RpcMethod<UnsavedSegmentRequest, Bytes> make_unsaved_segment_method{"jobs.make_unsaved_segment"};
+inline constexpr RpcMethod<UnsavedSegmentRequest, Bytes> make_unsaved_segment_method{"jobs.make_unsaved_segment",
+                                                                                     Forwarding::allowed};
 
 /// Returns whether the segments of `rendition` cost so little that they are made for each request, and not saved.
 bool is_made_on_request(const FilmRecord& film, const RenditionId& rendition);

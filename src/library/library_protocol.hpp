@@ -79,7 +79,7 @@ inline constexpr RpcMethod<CopyKey, WithPayload<NoMessage>> read_torrent_method{
 
 // To an owner.
 inline constexpr RpcMethod<CopyReport, NoMessage> report_copies_method{"library.report_copies"};
-inline constexpr RpcMethod<FilmId, FilmLocation> locate_film_method{"library.locate_film"};
+inline constexpr RpcMethod<FilmId, FilmLocation> locate_film_method{"library.locate_film", Forwarding::allowed};
 inline constexpr RpcMethod<std::vector<FilmId>, std::map<FilmId, SourceStatus>> get_statuses_method{
     "library.get_statuses"};
 

@@ -39,7 +39,7 @@ class SegmentFetcher {
                                                 is_background)
   };
 
-  static constexpr RpcMethod<Request, SegmentReply> fetch_method{"segments.fetch_segment"};
+  static constexpr RpcMethod<Request, SegmentReply> fetch_method{"segments.fetch_segment", Forwarding::allowed};
 
   struct Transfer {
     Future<OptionalSegment> result;

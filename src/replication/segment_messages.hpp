@@ -62,7 +62,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CopyRequest, key, is_urgent)
 /// Reads a segment from the callee's own disk.
 inline constexpr RpcMethod<CopyRequest, SegmentReply> copy_method{"segments.read_copy"};
 /// The same for a source chunk.
-inline constexpr RpcMethod<SegmentKey, SegmentReply> read_chunk_method{"library.read_chunk"};
+inline constexpr RpcMethod<SegmentKey, SegmentReply> read_chunk_method{"library.read_chunk", Forwarding::allowed};
 
 struct ListRequest {
   TrackKey track;
@@ -72,7 +72,7 @@ struct ListRequest {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ListRequest, track, range, is_stored_only)
 
-inline constexpr RpcMethod<ListRequest, SegmentSet> list_method{"segments.list_saved"};
+inline constexpr RpcMethod<ListRequest, SegmentSet> list_method{"segments.list_saved", Forwarding::allowed};
 
 /// Returns a reply that carries `segment` to another host, and counts the transfer.
 SegmentReply send_segment(const SegmentKey& key, const ChecksummedBytes& segment, const HostId& recipient = {});

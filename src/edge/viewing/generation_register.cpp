@@ -19,7 +19,7 @@ struct ExchangeRequest {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ExchangeRequest, id, value)
 
-constexpr RpcMethod<ExchangeRequest, RegisterValue> exchange_method{"edge.exchange_statement"};
+constexpr RpcMethod<ExchangeRequest, RegisterValue> exchange_method{"edge.exchange_statement", Forwarding::allowed};
 
 /// Returns when the viewing's generation is no longer the given one, or after `watch_duration`.
 constexpr RpcMethod<std::pair<ViewerKey, Generation>, NoMessage> watch_method{"edge.wait_for_generation_end"};

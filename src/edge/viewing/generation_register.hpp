@@ -34,7 +34,7 @@ class GenerationRegister {
   /// Identifies a statement.
   using Version = std::tuple<ViewerKey, Generation, std::int64_t>;
 
-  static constexpr RpcMethod<Version, bool> confirm_method{"edge.confirm_statement"};
+  static constexpr RpcMethod<Version, bool> confirm_method{"edge.confirm_statement", Forwarding::allowed};
 
   bool is_member(const ViewingId& id) const;
   /// Returns the host that counts the viewer as its own, and passes its statements on to the film's owner.

@@ -6,7 +6,7 @@ namespace playhead {
 namespace {
 
 /// The request of both is the id of the open's reservation.
-constexpr RpcMethod<std::uint64_t, LoadProbeReply> probe_method{"edge.probe_load"};
+constexpr RpcMethod<std::uint64_t, LoadProbeReply> probe_method{"edge.probe_load", Forwarding::allowed};
 constexpr RpcMethod<std::uint64_t, NoMessage> release_method{"edge.release_reservation"};
 constexpr Duration reservation_lifetime = 1s;
 constexpr std::size_t replica_count = 3;

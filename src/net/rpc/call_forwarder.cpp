@@ -19,25 +19,25 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Envelope, caller, callee, method, body, timeo
 
 }  // namespace
 
-CallForwarder::CallForwarder(RpcDispatcher& rpc, Options options) : rpc_(rpc), options_(std::move(options)) {
+CallForwarder::CallForwarder(RpcDispatcher& rpc, RemoteSiteFinder find_remote_site)
+    : rpc_(rpc), find_remote_site_(std::move(find_remote_site)) {
   rpc.register_untyped_method(forward_method, std::bind_front(&CallForwarder::serve_call, this));
 }
 
 void CallForwarder::on_connected(const HostId& host, TrafficClass traffic) {
-  if (options_.methods.empty() || traffic == TrafficClass::background) {
+  if (!find_remote_site_ || traffic == TrafficClass::background) {
     return;
   }
-  if (std::string site = options_.find_remote_site(host); !site.empty()) {
+  if (std::string site = find_remote_site_(host); !site.empty()) {
     forwarding_hosts_[{std::move(site), traffic}] = host;
   }
 }
 
-std::optional<HostId> CallForwarder::find_forwarding_host(const HostId& host, const std::string& method,
-                                                          TrafficClass traffic) const {
-  if (!options_.methods.contains(method)) {
+std::optional<HostId> CallForwarder::find_forwarding_host(const HostId& host, const RpcCallOptions& options) const {
+  if (!find_remote_site_ || options.forwarding == Forwarding::never) {
     return std::nullopt;
   }
-  const auto found = forwarding_hosts_.find({options_.find_remote_site(host), traffic});
+  const auto found = forwarding_hosts_.find({find_remote_site_(host), options.traffic});
   return found == forwarding_hosts_.end() ? std::nullopt : std::optional(found->second);
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "core/future.hpp"
 #include "net/rpc/rpc_dispatcher.hpp"
 
@@ -12,18 +10,15 @@ namespace playhead {
 /// counts: every failure of a call is that of its direct connection. See journal/first-calls.md.
 class CallForwarder {
  public:
-  struct Options {
-    /// Returns the site of a host that is not in the local host's site, and otherwise an empty string.
-    std::function<std::string(const HostId&)> find_remote_site;
-    /// Only these methods are forwarded. A slow call runs twice at once, and either reply may be taken.
-    std::set<std::string> methods;
-  };
+  /// Returns the site of a host that is not in the local host's site, and otherwise an empty string.
+  using RemoteSiteFinder = std::function<std::string(const HostId&)>;
 
-  CallForwarder(RpcDispatcher& rpc, Options options);
+  /// If `find_remote_site` is empty, this host forwards only the calls of others.
+  CallForwarder(RpcDispatcher& rpc, RemoteSiteFinder find_remote_site);
 
   void on_connected(const HostId& host, TrafficClass traffic);
   /// Returns the host that can forward a call to `host`. Its connection may have closed.
-  std::optional<HostId> find_forwarding_host(const HostId& host, const std::string& method, TrafficClass traffic) const;
+  std::optional<HostId> find_forwarding_host(const HostId& host, const RpcCallOptions& options) const;
   /// Sets `reply` if the call to `host` through `forwarding_host` succeeds.
   Task<> forward_call(HostId forwarding_host, HostId host, std::string method, RpcMessage request,
                       RpcCallOptions options, Future<RpcMessage> reply);
@@ -32,7 +27,7 @@ class CallForwarder {
   Task<RpcMessage> serve_call(RpcMessage message, RpcContext context);
 
   RpcDispatcher& rpc_;
-  Options options_;
+  RemoteSiteFinder find_remote_site_;
   /// By site and traffic class.
   std::map<std::pair<std::string, TrafficClass>, HostId> forwarding_hosts_;
 };

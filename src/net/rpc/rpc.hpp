@@ -20,6 +20,8 @@ struct RpcCallOptions {
   /// Ends the call, and requests the stop token of the remote handler.
   std::stop_token stop;
   TrafficClass traffic = TrafficClass::control;
+  /// Rpc::call() takes it from the method.
+  Forwarding forwarding = Forwarding::never;
 };
 
 struct RpcContext {
@@ -57,6 +59,7 @@ class Rpc {
   template <typename Request, typename Reply>
   Task<Reply> call(HostId host, RpcMethod<Request, Reply> method, std::type_identity_t<Request> request,
                    RpcCallOptions options = {}) {
+    options.forwarding = method.forwarding;
     const RpcMessage reply =
         co_await call_untyped(std::move(host), method.name,
                               RpcCodec<Request>::encode(std::move(request), get_loop().now()), std::move(options));

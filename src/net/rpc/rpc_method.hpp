@@ -14,6 +14,13 @@ struct RpcMessage {
   Bytes payload;
 };
 
+/// Whether a call may also go through another host while its own connection is being opened; see CallForwarder.
+enum class Forwarding {
+  never,
+  /// For a short call within a viewer's wait. It must give a right answer also when it runs twice at once.
+  allowed,
+};
+
 /// The schema of one call, which its caller and its handler share. `name` is "<role>.<verb>_<noun>".
 template <typename RequestType, typename ReplyType>
 struct RpcMethod {
@@ -21,6 +28,7 @@ struct RpcMethod {
   using Reply = ReplyType;
 
   const char* name;
+  Forwarding forwarding = Forwarding::never;
 };
 
 /// A request or reply without content.

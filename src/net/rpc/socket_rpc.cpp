@@ -193,10 +193,10 @@ class SocketRpc::IncomingConnection : public std::enable_shared_from_this<Incomi
 };
 
 SocketRpc::SocketRpc(EventLoop& loop, const HostId& local_host, const Secrets& secrets,
-                     CallForwarder::Options forwarding)
+                     CallForwarder::RemoteSiteFinder find_remote_site)
     : RpcDispatcher(loop, local_host),
       handshake_(loop, local_host, secrets),
-      forwarder_(*this, std::move(forwarding)),
+      forwarder_(*this, std::move(find_remote_site)),
       background_turns_(loop, background_turn_count) {
   schedule_sweep();
 }
@@ -244,7 +244,7 @@ Task<RpcMessage> SocketRpc::call_remote(HostId host, std::string method, RpcMess
   const Future<RpcMessage> reply(get_loop());
   Subscription forwarded_call;
   if (const auto forwarding_host =
-          connection->is_connected() ? std::nullopt : forwarder_.find_forwarding_host(host, method, options.traffic);
+          connection->is_connected() ? std::nullopt : forwarder_.find_forwarding_host(host, options);
       forwarding_host && is_connected(*forwarding_host, options.traffic)) {
     const std::stop_source stop;
     forwarded_call = Subscription([stop] { stop.request_stop(); });

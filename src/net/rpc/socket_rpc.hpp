@@ -12,7 +12,8 @@ namespace playhead {
 /// Carries calls over one connection for each host and traffic class, opened on demand and closed when idle.
 class SocketRpc : public RpcDispatcher {
  public:
-  SocketRpc(EventLoop& loop, const HostId& local_host, const Secrets& secrets, CallForwarder::Options forwarding = {});
+  SocketRpc(EventLoop& loop, const HostId& local_host, const Secrets& secrets,
+            CallForwarder::RemoteSiteFinder find_remote_site = {});
   SocketRpc(const SocketRpc&) = delete;
   SocketRpc& operator=(const SocketRpc&) = delete;
   ~SocketRpc() override;

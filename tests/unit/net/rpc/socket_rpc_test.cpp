@@ -64,8 +64,7 @@ class SocketRpcTest : public testing::Test {
   HttpServer server{loop, {"127.0.0.1", 0}, {}};
   /// The site of every host but the caller.
   std::string remote_site = "east";
-  SocketRpc caller{
-      loop, HostId("caller:1"), caller_secrets, {[this](const HostId&) { return remote_site; }, {"test.count"}}};
+  SocketRpc caller{loop, HostId("caller:1"), caller_secrets, [this](const HostId&) { return remote_site; }};
   SocketRpc callee{loop, HostId(server.get_address().to_string()), callee_secrets};
   std::stop_source caller_stop;
   Future<> hold_ended{loop};
@@ -181,6 +180,7 @@ class ForwardedCallTest : public SocketRpcTest {
   }
 
   Future<RpcMessage> start_call(RpcCallOptions options = {.timeout = 1min}) {
+    options.forwarding = Forwarding::allowed;
     return start_task(loop, caller.call_untyped(distant.rpc.get_local_host(), "test.count", {nullptr, Bytes("payload")},
                                                 std::move(options)));
   }
@@ -214,11 +214,21 @@ TEST_F(ForwardedCallTest, FailureOfTheForwardingHostDoesNotFailTheCall) {
   EXPECT_EQ(run_until_complete(loop, reply.get()).body, Json({"caller:1", 1}));
 }
 
-TEST_F(ForwardedCallTest, UnlistedMethodIsNotForwarded) {
+TEST_F(ForwardedCallTest, CallIsNotForwardedByDefault) {
   distant.rpc.register_untyped_method("test.echo", &echo_payload);
   EXPECT_THAT(
       [&] { run_until_complete(loop, caller.call_untyped(distant.rpc.get_local_host(), "test.echo", {}, {300ms})); },
       throws_error(ErrorCode::timeout));
+}
+
+TEST_F(ForwardedCallTest, MethodDecidesWhetherItsCallsAreForwarded) {
+  const auto call_method = [&](Forwarding forwarding, Duration timeout) {
+    const RpcMethod<NoMessage, Bytes> method{"test.count", forwarding};
+    run_until_complete(loop, caller.call(distant.rpc.get_local_host(), method, {}, {timeout}));
+  };
+  EXPECT_THAT([&] { call_method(Forwarding::never, 300ms); }, throws_error(ErrorCode::timeout));
+  call_method(Forwarding::allowed, 1min);
+  EXPECT_EQ(distant.call_count, 1);
 }
 
 TEST_F(ForwardedCallTest, CallWithinTheSiteIsNotForwarded) {
