@@ -34,6 +34,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [The fleet's health](fleet-health.md)
 - [Growing the fleet](scaling.md)
 - [The design target on real machines](target-runs.md)
+- [Where the time goes at the design target](where-time-goes.md)
 - [The first call to a host of another site](first-calls.md)
 - [A busy link](busy-link.md)
 - [Encrypting the calls between hosts](host-encryption.md)
