@@ -110,7 +110,7 @@ other's slots. Both rules now apply only while the swarm owes the bytes.
 
 ## Result
 
-The current figures are in [scaling](../docs/scaling.md#faults-and-overload), on seeds that were not used for tuning. The same table
+The figures of 0.3.0 are in [earlier figures](earlier-figures.md#faults-and-overload), on seeds that were not used for tuning. The same table
 before these changes, on tuning seeds:
 
 | Workload | Runs | Waits over 4 s; unserved | Stall ratio | `starved` |

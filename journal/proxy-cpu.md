@@ -84,7 +84,7 @@ Pacing waits only between the parts of one response, so a segment of under 256 K
 `evening-dense` at full cost on 20 four-core machines. The old arm is 552e7d6's hosts under today's simulator, built with that commit's
 container indexer and cutter. The rows are in the order of the runs. The first two used other machines, three of eight cores for the
 clients, and 9a705c9 as the new arm; the rest used six of four cores and 65d0679. A first attempt at the old arm of 9402 failed on every
-machine, and its logs were lost. Times are p99 in seconds; [the pooled figures](../docs/scaling.md#45-viewers-a-host) are in the docs.
+machine, and its logs were lost. Times are p99 in seconds; [the pooled figures](earlier-figures.md#45-viewers-a-host) are with those of 0.3.0.
 
 | Arm | Seed | Cold (count) | Floor | Excess | Warm | Bare transfer | Proxy, cores | Violations |
 |---|---|---|---|---|---|---|---|---|
