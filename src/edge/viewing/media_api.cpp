@@ -207,8 +207,7 @@ Task<HttpResponse> MediaApi::get_init_segment(const ApiRequest& request) {
       co_return make_media_response(request.http, get_content_type(rendition.kind),
                                     apply_link_timescale(id.claims, film->info, rendition.id, bytes));
     } catch (const Error& cause) {
-      const Error error =
-          loaded.is_ready() ? cause : Error(ErrorCode::hold_timeout, "the init segment is being made again");
+      const Error error = convert_hold_error(cause, "the init segment is being made again");
       // A stock player that is refused an init segment gives up.
       if (!id.claims.plain_rendition || !is_retryable(error.get_code()) || !player.follows_media_redirects) {
         throw Error(error);

@@ -31,6 +31,10 @@ std::optional<Error> find_plan_refusal(const SegmentRequest& request, const Film
   return std::nullopt;
 }
 
+std::string describe_unready_segment(const SegmentKey& key) {
+  return fmt::format("segment {} of {} is not ready yet; the work continues", key.index, key.track.rendition);
+}
+
 void record_wait(const SegmentRequest& request, Viewing& viewing, TimePoint now, const std::string& cache_state) {
   if (viewing.unserved_since && request.key.track.rendition == viewing.playhead.statement.rendition) {
     get_histogram("playhead_wait_seconds", "Time from an open, seek or switch to its first video segment.",
@@ -40,6 +44,14 @@ void record_wait(const SegmentRequest& request, Viewing& viewing, TimePoint now,
 }
 
 }  // namespace
+
+Error convert_hold_error(const Error& error, const std::string& timeout_message) {
+  if (error.get_code() == ErrorCode::profile_mismatch) {
+    // The owner's catalogue and this host's disagree about a move. The retry finds the viewing closed, or served.
+    return {ErrorCode::hold_timeout, "the film is moving to another encoder profile"};
+  }
+  return error.get_code() == ErrorCode::timeout ? Error(ErrorCode::hold_timeout, timeout_message) : error;
+}
 
 Task<Bytes> SegmentDelivery::deliver_segment(const SegmentRequest& request) {
   refuse_if_superseded(request);
@@ -57,21 +69,13 @@ Task<Bytes> SegmentDelivery::deliver_segment(const SegmentRequest& request) {
       }
       refuse_if_superseded(request);
       record_refusal(request, error.get_code() == ErrorCode::over_capacity);
-      if (error.get_code() == ErrorCode::timeout) {
-        break;
-      }
-      if (error.get_code() == ErrorCode::profile_mismatch) {
-        // The owner's catalogue and this host's disagree about a move. The retry finds the viewing closed, or served.
-        throw Error(ErrorCode::hold_timeout, "the film is moving to another encoder profile");
-      }
       // Otherwise the generation that the request waited for has begun, or the viewing has expired.
       if (error.get_code() != ErrorCode::cancelled || request.disconnected.stop_requested()) {
-        throw;
+        throw convert_hold_error(error, describe_unready_segment(request.key));
       }
     }
   } while (loop_.now() < request.deadline);
-  throw Error(ErrorCode::hold_timeout, fmt::format("segment {} of {} is not ready yet; the work continues",
-                                                   request.key.index, request.key.track.rendition));
+  throw Error(ErrorCode::hold_timeout, describe_unready_segment(request.key));
 }
 
 Task<std::variant<Bytes, BodyStream>> SegmentDelivery::stream_segment(SegmentRequest request) {
@@ -100,9 +104,7 @@ Task<Bytes> SegmentDelivery::fetch_awaited_segment(const SegmentRequest& request
   try {
     co_return co_await owners_.wait_for_segment(request.key, request.deadline, request.disconnected);
   } catch (const Error& error) {
-    throw error.get_code() == ErrorCode::timeout
-        ? Error(ErrorCode::hold_timeout, fmt::format("segment {} has not arrived from its host", request.key.index))
-        : error;
+    throw convert_hold_error(error, fmt::format("segment {} has not arrived from its host", request.key.index));
   }
 }
 
@@ -112,10 +114,7 @@ Task<std::optional<Bytes>> SegmentDelivery::fetch_saved_segment(const SegmentReq
   try {
     co_return co_await fetched.get(request.deadline, std::move(stop));
   } catch (const Error& error) {
-    throw error.get_code() == ErrorCode::timeout
-        ? Error(ErrorCode::hold_timeout,
-                fmt::format("the replica hosts of segment {} have not replied", request.key.index))
-        : error;
+    throw convert_hold_error(error, fmt::format("the replica hosts of segment {} have not replied", request.key.index));
   }
 }
 

@@ -30,6 +30,10 @@ struct SegmentRequest {
   std::function<void(const Viewing&)> on_hold;
 };
 
+/// Returns the refusal of a request whose hold has ended with `error`. A timeout and ErrorCode::profile_mismatch, which
+/// the player's retry outlasts, become ErrorCode::hold_timeout.
+Error convert_hold_error(const Error& error, const std::string& timeout_message);
+
 /// Answers requests for segments, which wait for bytes and never steer.
 ///
 /// Bytes are returned only if a majority of the viewing's hosts has confirmed the request's generation, after the

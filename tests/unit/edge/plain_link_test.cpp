@@ -170,6 +170,18 @@ TEST_F(AdaptiveLinkTest, SubtitlesOfAKeptFilmNeitherSteerNorWaitForThePicture) {
   EXPECT_THAT(owner.statements, testing::IsEmpty());
 }
 
+TEST_F(AdaptiveLinkTest, EveryHeldRequestIsRepeatedWhileTheOwnerHasAnotherProfile) {
+  update_film([](FilmRecord& film) {
+    film.info.renditions.push_back({.id = RenditionId("subtitles-0"), .kind = RenditionKind::subtitles});
+    film.was_kept = true;
+  });
+  cluster.time.advance(1s);
+  owner.refusal = Error(ErrorCode::profile_mismatch, "the film has the profile new, not profile");
+  for (const char* path : {"subtitles-0/100.vtt", "360p/100.m4s", "360p/keyframe-100.m4s", "360p/init.mp4"}) {
+    EXPECT_EQ(fetch_path(path).status, 307) << path;
+  }
+}
+
 TEST_F(AdaptiveLinkTest, ProbeIsRefusedAndASwitchIsStated) {
   read_segments(100, 115);
   const auto probe = request_path("1080p/105.m4s");
