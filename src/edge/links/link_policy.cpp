@@ -104,13 +104,15 @@ std::optional<Statement> LinkPolicy::accept_request(Ticket ticket, Relation rela
   const std::int64_t step = request.index - std::exchange(last_index->second, request.index);
   const bool is_sequential = (!is_first && !is_other_video && (step == 0 || step == 1)) ||
                              relation == Relation::continuation || (is_other_video && relation == Relation::repetition);
+  const bool reverts_switch = is_other_video && relation == Relation::continuation && is_reversal(request);
   if (request.is_video) {
     record_entry(ticket, relation, now);
   } else if (request.is_saved) {
     return std::nullopt;
   }
-  const bool follows = is_other_video && (!request.is_saved || !is_video_known_ || has_settled(now));
-  if (is_other_video && !follows && (is_detached_ || latest_->streak == 1)) {
+  const bool follows = is_other_video && (!request.is_saved || !is_video_known_ || reverts_switch || has_settled(now));
+  if (is_other_video && !follows) {
+    // A statement in the playhead's rendition could start a run at a position that the player reads in another.
     is_detached_ = is_detached_ || !is_sequential;
     return std::nullopt;
   }
@@ -133,13 +135,30 @@ void LinkPolicy::end_request(Ticket ticket, TimePoint now) {
 }
 
 std::optional<TimePoint> LinkPolicy::find_idle_time() const {
-  if (!requests_.empty() || !latest_ || playhead_.state != PlaybackState::playing || is_detached_) {
+  if (!requests_.empty() || !latest_ || is_detached_) {
+    return std::nullopt;
+  }
+  if (latest_->rendition != playhead_.rendition) {
+    // A single entry may be a probe, after which the player continues in the playhead's rendition.
+    const TimePoint settled_at = latest_->requested_at + (latest_->streak == 1 ? min_dwell_time : Duration());
+    return pinned_until_ ? std::max(settled_at, *pinned_until_ + idle_margin) : settled_at;
+  }
+  if (playhead_.state != PlaybackState::playing) {
     return std::nullopt;
   }
   return stated_at_ + from_seconds(std::max(latest_->end_s - playhead_.position_s, 0.0)) + idle_margin;
 }
 
-Statement LinkPolicy::pause_playhead(TimePoint now) {
+Statement LinkPolicy::advance_idle_playhead(TimePoint now) {
+  if (latest_->rendition != playhead_.rendition) {
+    const LinkRequest request{.rendition = latest_->rendition,
+                              .is_saved = true,
+                              .is_video = true,
+                              .bits_per_second = latest_->bits_per_second,
+                              .start_s = latest_->start_s};
+    switch_rendition(request, now);
+    return move_playhead(request, true, now);
+  }
   playhead_.position_s = std::max(playhead_.position_s, latest_->start_s);
   playhead_.state = PlaybackState::paused;
   playhead_.needed_from_s.reset();
@@ -210,9 +229,7 @@ TimePoint LinkPolicy::find_switch_time(const OpenRequest& request, Relation rela
       departure != departure_times_.end() && request.bits_per_second > video_bits_per_second_) {
     time = std::max(time, departure->second + min_dwell_time);
   }
-  const double buffer_s = request.is_suspect && departure_
-                              ? departure_->received_end_s - departure_->playback.get_position_s(request.received_at)
-                              : received_end_s_ - playback_.get_position_s(request.received_at);
+  const double buffer_s = estimate_buffer_s(request, relation);
   const Duration max_delay = std::min(relation == Relation::duplicate ? max_duplicate_delay : max_switch_delay,
                                       from_seconds(std::max(buffer_s - switch_reserve_s, 0.0) / 2));
   time = std::min(time, request.received_at + max_delay);
@@ -220,6 +237,22 @@ TimePoint LinkPolicy::find_switch_time(const OpenRequest& request, Relation rela
   return relation == Relation::duplicate && video_hold_ended_at_ > request.received_at + concurrency_window
              ? std::max(time, video_hold_ended_at_ + concurrency_window)
              : time;
+}
+
+double LinkPolicy::estimate_buffer_s(const OpenRequest& request, Relation relation) const {
+  if (request.is_suspect && departure_) {
+    return departure_->received_end_s - departure_->playback.get_position_s(request.received_at);
+  }
+  // A stall can look like a pause, so a player that may lack the requested film time is assumed to have stalled.
+  const bool may_be_needed =
+      relation != Relation::duplicate || (!request.is_preview && request.entry_end_s > received_end_s_);
+  return received_end_s_ - (may_be_needed ? playback_.get_max_position_s(request.received_at)
+                                          : playback_.get_position_s(request.received_at));
+}
+
+bool LinkPolicy::is_reversal(const OpenRequest& request) const {
+  return request.rendition == source_rendition && latest_->rendition == playhead_.rendition && latest_->streak == 1 &&
+         request.start_s <= latest_->start_s && !has_held_request();
 }
 
 bool LinkPolicy::has_settled(TimePoint now) const {
@@ -241,7 +274,8 @@ void LinkPolicy::record_entry(Ticket ticket, Relation relation, TimePoint now) {
               request.received_at,
               ticket,
               request.index,
-              ticket};
+              ticket,
+              request.bits_per_second};
   if (relation == Relation::continuation) {
     entry.streak += latest_->rendition == entry.rendition ? latest_->streak : 0;
     received_end_s_ = std::max(received_end_s_, std::min(latest_->start_s, entry.start_s));

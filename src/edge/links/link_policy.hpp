@@ -67,10 +67,11 @@ class LinkPolicy {
   /// The segment has been made, or the request has failed or been abandoned.
   void end_request(Ticket ticket, TimePoint now);
 
-  /// Returns the time at which a playing playhead passes what the player has requested, unless a request is open.
+  /// Returns when the playhead changes without a request, unless one is open: it follows a player whose latest entries
+  /// were saved ones of another rendition, or pauses because it passes what the player has requested.
   std::optional<TimePoint> find_idle_time() const;
-  /// Call it at that time: the player has paused or quit.
-  Statement pause_playhead(TimePoint now);
+  /// Call it at that time.
+  Statement advance_idle_playhead(TimePoint now);
 
   const RenditionId& get_video() const { return playhead_.rendition; }
   double get_position_s(TimePoint now) const { return playhead_.get_position_after(now - stated_at_); }
@@ -107,6 +108,7 @@ class LinkPolicy {
     /// The last segment of the entry that has been requested, and the first request for that.
     SegmentIndex last_index;
     Ticket last_index_ticket = 0;
+    std::int64_t bits_per_second = 0;
     /// The number of consecutive entries in this rendition.
     std::int64_t streak = 1;
   };
@@ -124,6 +126,10 @@ class LinkPolicy {
   /// Returns a decision unless the unsaved segment of `ticket` may take the playhead to another rendition now.
   std::optional<LinkDecision> delay_switch(Ticket ticket, Relation relation, TimePoint now) const;
   TimePoint find_switch_time(const OpenRequest& request, Relation relation) const;
+  /// Returns the film time that the player can play without `request`.
+  double estimate_buffer_s(const OpenRequest& request, Relation relation) const;
+  /// Returns whether `request` replaces the only entry of a switch with `source`, as players do after a refusal.
+  bool is_reversal(const OpenRequest& request) const;
   /// Returns whether the playhead follows a player that reads saved segments of another rendition.
   bool has_settled(TimePoint now) const;
   void record_entry(Ticket ticket, Relation relation, TimePoint now);

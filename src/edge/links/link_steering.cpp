@@ -149,9 +149,10 @@ void LinkSteering::restart_idle_timer(const ViewingId& id, Link& link) {
       if (!viewing || viewings_.is_closed(id.key)) {
         return;
       }
-      const Statement paused = link.policy.pause_playhead(loop_.now());
+      const Statement statement = link.policy.advance_idle_playhead(loop_.now());
       if (homes_.is_local_home(id)) {
-        infer_statement(viewings_, loop_, id, paused);
+        infer_statement(viewings_, loop_, id, statement);
+        restart_idle_timer(id, link);
       } else {
         // The player is not idle; its requests go to another home.
         viewing->is_attached = false;

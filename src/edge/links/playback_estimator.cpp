@@ -25,7 +25,7 @@ PlaybackReport& PlaybackReport::operator+=(const PlaybackReport& other) {
 
 void PlaybackEstimator::record_seek(double start_s, TimePoint now) {
   *this = {};
-  position_s_ = received_end_s_ = start_s;
+  position_s_ = max_position_s_ = received_end_s_ = start_s;
   updated_at_ = now;
 }
 
@@ -34,7 +34,11 @@ PlaybackReport PlaybackEstimator::record_request(double start_s, TimePoint now) 
   const double delay_s = has_started_ ? to_seconds(now - updated_at_) - buffer_s : 0;
   PlaybackReport report = classify_delay(delay_s);
   const bool has_paused = delay_s > 0 && report.stall_count == 0 && buffer_s >= min_paused_buffer_s;
-  const double position_s = has_paused ? std::max(position_s_, start_s - buffer_s) : get_position_s(now);
+  paused_buffer_s_ = has_paused ? buffer_s : paused_buffer_s_;
+  max_position_s_ = get_max_position_s(now);
+  // If the buffer grows beyond that of the supposed pause, the player is refilling it after a stall.
+  const double position_s =
+      std::max(has_paused ? position_s_ : get_position_s(now), std::min(start_s - paused_buffer_s_, max_position_s_));
   report.played_s = position_s - std::exchange(position_s_, position_s);
   has_started_ = has_started_ || start_s > received_end_s_;
   received_end_s_ = std::max(received_end_s_, start_s);
@@ -45,6 +49,10 @@ PlaybackReport PlaybackEstimator::record_request(double start_s, TimePoint now) 
 
 double PlaybackEstimator::get_position_s(TimePoint now) const {
   return std::min(position_s_ + to_seconds(now - updated_at_), received_end_s_);
+}
+
+double PlaybackEstimator::get_max_position_s(TimePoint now) const {
+  return std::min(max_position_s_ + to_seconds(now - updated_at_), received_end_s_);
 }
 
 PlaybackReport PlaybackEstimator::classify_delay(double delay_s) {

@@ -29,12 +29,17 @@ class PlaybackEstimator {
   /// Notes that a request for the current entry has waited for its segment for `duration`.
   void record_hold(Duration duration) { held_s_ += to_seconds(duration); }
   double get_position_s(TimePoint now) const;
+  /// Returns the position if every late request since the seek was a stall, and none a pause.
+  double get_max_position_s(TimePoint now) const;
 
  private:
   PlaybackReport classify_delay(double delay_s);
 
   double position_s_ = 0;
+  double max_position_s_ = 0;
   double received_end_s_ = 0;
+  /// The buffer that the player had at its latest supposed pause.
+  double paused_buffer_s_ = 0;
   TimePoint updated_at_;
   /// Playback begins when the first entry has arrived.
   bool has_started_ = false;

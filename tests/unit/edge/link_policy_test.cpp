@@ -62,6 +62,9 @@ class LinkPolicyTest : public testing::Test {
   void advance_time(Duration duration) {
     for (const TimePoint end = now + duration; now < end;) {
       now += tick;
+      if (now >= policy.find_idle_time().value_or(TimePoint::max())) {
+        record_statement(policy.advance_idle_playhead(now));
+      }
       run_encoder();
       std::ranges::for_each(requests_, [this](Request& request) { update_request(request); });
     }
@@ -91,6 +94,13 @@ class LinkPolicyTest : public testing::Test {
   void play_segments(const std::string& rendition, int count, double buffer_s = 30, Duration transfer_time = 100ms) {
     for (int number = 0; number < count; ++number) {
       play_segment(rendition, buffer_s, transfer_time);
+    }
+  }
+
+  /// A kept film's `source` needs no encoder.
+  void save_source() {
+    for (SegmentIndex index(0); index < info.timeline.get_end(); ++index) {
+      saved.emplace(source_rendition, index);
     }
   }
 
@@ -292,9 +302,7 @@ TEST_F(LinkPolicyTest, ProbesBetweenSavedStrayRequestsStartNoEncoder) {
 }
 
 TEST_F(LinkPolicyTest, ProbesBetweenStrayRequestsInSourceStartNoEncoder) {
-  for (int index = 0; index < 1000; ++index) {
-    saved.emplace(source_rendition, SegmentIndex(index));
-  }
+  save_source();
   play_segments("source", 20);
   for (int round = 0; round < 40; ++round) {
     begin_request("source", 500 + round);
@@ -307,9 +315,7 @@ TEST_F(LinkPolicyTest, ProbesBetweenStrayRequestsInSourceStartNoEncoder) {
 }
 
 TEST_F(LinkPolicyTest, SwitchIsServedWhileAnIntervalOfSourceIsStillBeingSent) {
-  for (int index = 0; index < 1000; ++index) {
-    saved.emplace(source_rendition, SegmentIndex(index));
-  }
+  save_source();
   play_segments("source", 21);
   const Request& request = begin_request("360p", 25);
   fetch_segment("source", 21);
@@ -341,6 +347,62 @@ TEST_F(LinkPolicyTest, PlayheadFollowsSavedSegmentsOfAnotherRendition) {
   }
   play_segments("1080p", 9);
   EXPECT_TRUE(saved.contains({RenditionId("1080p"), SegmentIndex(50)}));
+}
+
+TEST_F(LinkPolicyTest, PlayheadThatHasYetToFollowSavedSegmentsDoesNotMove) {
+  save_source();
+  play_segments("source", 23);
+  play_segments("360p", 2);
+  const Statement before = *statement;
+  for (int index = 25; index < 45; ++index) {
+    fetch_segment("source", index);
+  }
+  EXPECT_EQ(Json(*statement), Json(before));
+}
+
+TEST_F(LinkPolicyTest, PlayheadFollowsAPlayerThatPausesAfterSavedSegmentsOfAnotherRendition) {
+  save_source();
+  play_segments("source", 23);
+  play_segments("360p", 2);
+  play_segments("source", 2);
+  advance_time(12s);
+  EXPECT_EQ(statement->rendition, source_rendition);
+  advance_time(30s);
+  EXPECT_EQ(statement->state, paused);
+  EXPECT_THAT(started_renditions, ElementsAre("source", "360p", "source"));
+}
+
+TEST_F(LinkPolicyTest, ReturnToSourceAfterARefusalReleasesTheEncoderAtOnce) {
+  save_source();
+  play_segments("source", 20);
+  Request& refused = begin_request("360p", 20);
+  advance_time(300ms);
+  ASSERT_EQ(statement->rendition.value, "360p");
+  end_request(refused);
+  fetch_segment("source", 20);
+  EXPECT_EQ(statement->rendition, source_rendition);
+}
+
+TEST_F(LinkPolicyTest, SwitchAfterAStallThatLookedLikeAPauseIsNotDelayed) {
+  play_segments("720p", 40);
+  for (int stall = 0; stall < 3; ++stall) {
+    advance_time(45s);
+    play_segment("720p");
+    EXPECT_EQ(fetch_segment("360p", next_index - 1).delay, Duration()) << stall;
+    play_segments("720p", 20);
+  }
+  EXPECT_GT(stalled_s, 30);
+}
+
+TEST_F(LinkPolicyTest, ProbeAfterAPauseIsRefused) {
+  play_segments("720p", 40);
+  advance_time(60s);
+  *playback_start += 60s;
+  play_segments("720p", 3);
+  const Request& probe = begin_request("1080p", next_index - 14);
+  play_segments("720p", 3);
+  EXPECT_EQ(probe.action, refuse);
+  EXPECT_THAT(started_renditions, ElementsAre("720p"));
 }
 
 TEST_F(LinkPolicyTest, SwitchWaitsForAHeldRequestAndKeepsTheOrderOfItsOwn) {
