@@ -12,7 +12,7 @@ import libtorrent
 import pytest
 
 from harness import make_synthetic_film, wait_until
-from harness.commands import get_output, run_on_host
+from harness.commands import get_output, run_on_host, run_playhead
 from harness.disk_faults import flip_bit, get_source, list_chunk_files, wait_for_state
 from harness.local_films import list_films, make_command, read_film_files, vary_film, write_tree
 from harness.relay import MeteredRelay
@@ -260,6 +260,30 @@ def test_a_film_that_is_removed_during_a_backup_is_no_failure(environment, host,
         relay.byte_limit = math.inf
         assert command.wait_for_exit() == 0 and "removed meanwhile" in command.read_log()
     assert get_output(run_on_host(environment.start_host(), "restore", tmp_path / "backup")).startswith("0 films")
+
+
+@pytest.mark.parametrize(("removal_count", "expected_code"), [(4, 0), (5, 1)])
+def test_a_backup_fails_if_a_film_is_removed_during_its_last_pass(host, film, tmp_path, removal_count, expected_code):
+    videos = {f"Film {number}.mkv": vary_film(film.path.read_bytes(), number) for number in range(removal_count)}
+    write_tree(tmp_path / "films", videos)
+    film_ids, pending_removals = add_file(host, tmp_path / "films").split(), []
+
+    def remove_one_film_per_pass(request):
+        if request.startswith(b"GET /v1/catalogue") and film_ids:
+            pending_removals.append(film_ids.pop())
+        if pending_removals and request.startswith(f"GET /v1/films/{pending_removals[-1]}/files".encode()):
+            get_output(run_on_host(host, "remove", pending_removals.pop()))
+
+    with closing(MeteredRelay(host.address, math.inf)) as relay:
+        relay.inspect_request = remove_one_film_per_pass
+        result = run_playhead(
+            "backup", tmp_path / "backup", "--server", relay.url, PLAYHEAD_TOKEN=host.make_token("admin")
+        )
+
+    assert result.stderr.count("removed meanwhile") == removal_count
+    assert result.returncode == expected_code
+    assert ("removed during each of 5 passes" in result.stderr) == (expected_code == 1)
+    assert get_output(run_on_host(host, "backup", tmp_path / "backup")).startswith("0 films are backed up")
 
 
 def test_a_damaged_file_is_not_restored_and_is_copied_again(environment, host, film, tmp_path):

@@ -33,7 +33,7 @@ class BackupRestorer {
     }
     restore_entries(BackupDirectory::members_name, "/v1/member-state");
     const JsonLines catalogue = open_list(BackupDirectory::catalogue_name);
-    reporter_.set_film_count(catalogue.size());
+    reporter_.add_pending_films(catalogue.size());
     run_in_parallel(catalogue.size(), concurrent_film_count, [&](std::size_t index) {
       restore_and_report(catalogue, index);
       reporter_.count_finished_film();

@@ -43,6 +43,12 @@ class BackupWriter {
     for (int pass_index = 0; pass_index < max_pass_count && is_catalogue_stale_.exchange(false); ++pass_index) {
       back_up_fleet();
     }
+    if (is_catalogue_stale_) {
+      report_failure(
+          fmt::format("films were removed during each of {} passes, so {} lists films whose files may be "
+                      "missing; repeat the backup when no film is being removed",
+                      max_pass_count, BackupDirectory::catalogue_name));
+    }
     directory_.write_checksum_list();
     reporter_.print_result(fmt::format("{} films are backed up; {} copied, {} failed", film_count_.load(),
                                        format_bytes(copied_bytes_), failure_count_.load()));
@@ -55,7 +61,7 @@ class BackupWriter {
     failure_count_ = 0;
     export_failures_ = export_fleet_state(client_, directory_, std::bind_front(&BackupWriter::report_failure, this));
     const JsonLines catalogue(directory_.find_metadata(BackupDirectory::catalogue_name).value());
-    reporter_.set_film_count(catalogue.size());
+    reporter_.add_pending_films(catalogue.size());
     run_in_parallel(catalogue.size(), concurrent_film_count, [&](std::size_t index) {
       back_up_and_report(catalogue.read_line(index));
       reporter_.count_finished_film();

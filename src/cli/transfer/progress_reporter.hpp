@@ -23,8 +23,8 @@ class ProgressReporter {
   void print_result(const std::string& line);
   /// `activity` is such as "hashing film.mkv".
   void report_progress(const std::string& activity, std::int64_t done_bytes, std::int64_t total_bytes);
-  /// Call it before other threads use this object.
-  void set_film_count(std::size_t film_count) { film_count_ = finished_count_ + film_count; }
+  /// Raises the total by `film_count`. Call it while no other thread uses this object.
+  void add_pending_films(std::size_t film_count) { film_count_ += film_count; }
   void count_finished_film();
 
  private:

@@ -5,6 +5,7 @@ import select
 import socket
 import threading
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from socketserver import BaseRequestHandler, ThreadingTCPServer
 
@@ -58,6 +59,8 @@ class MeteredRelay(ThreadingTCPServer):
         self.target_address = target_address
         self.byte_count = 0
         self.byte_limit = byte_limit
+        # Called with the data of each read from a client, before it is forwarded.
+        self.inspect_request: Callable[[bytes], None] = lambda data: None
         threading.Thread(target=self.serve_forever, args=(0.05,), daemon=True).start()
 
     def is_paused(self) -> bool:
@@ -78,5 +81,7 @@ class MeteredConnection(BaseRequestHandler):
             while data := (source := select.select([self.request, target], [], [])[0][0]).recv(1 << 20):
                 while self.server.is_paused():
                     time.sleep(0.02)
+                if source is self.request:
+                    self.server.inspect_request(data)
                 self.server.byte_count += len(data)
                 (self.request if source is target else target).sendall(data)
