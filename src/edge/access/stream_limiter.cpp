@@ -27,7 +27,7 @@ StreamLimiter::StreamLimiter(Rpc& rpc, Membership& membership, std::int64_t max_
 
 void StreamLimiter::record_playback(const ViewingId& id, TimePoint start_time, TimePoint time) {
   if (max_stream_count_ > 0) {
-    unreported_[id.claims.member][id.key.value] = time;
+    unreported_[id.claims.member].insert(id.key.value);
     local_streams_.try_emplace(id.key.value, start_time, time).first->second.played_at = time;
   }
 }
@@ -39,7 +39,7 @@ void StreamLimiter::require_within_limit(const ViewingId& id) {
                 {{"reason", "stream_limit"}});
   }
   if (max_stream_count_ > 0) {
-    unreported_[id.claims.member].try_emplace(id.key.value);
+    unreported_[id.claims.member].insert(id.key.value);
   }
 }
 
@@ -98,12 +98,13 @@ Task<> StreamLimiter::report_periodically() {
   while (true) {
     co_await loop_.sleep_for(report_interval);
     const TimePoint now = loop_.now();
-    for (const auto& [member, viewings] : std::exchange(unreported_, {})) {
+    for (const auto& [member, keys] : std::exchange(unreported_, {})) {
       Report report{member, {}};
-      for (const auto& [key, played_at] : viewings) {
-        report.second[key] = played_at
-                                 ? std::optional(std::pair(now - local_streams_.at(key).started_at, now - *played_at))
-                                 : std::nullopt;
+      for (const std::string& key : keys) {
+        auto& ages = report.second[key];
+        if (const auto stream = local_streams_.find(key); stream != local_streams_.end()) {
+          ages.emplace(now - stream->second.started_at, now - stream->second.played_at);
+        }
       }
       loop_.spawn(send_report(std::move(report)));
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cluster/membership.hpp"
 #include "edge/viewing/viewing_id.hpp"
 #include "net/rpc/rpc.hpp"
@@ -41,8 +43,8 @@ class StreamLimiter {
   EventLoop& loop_;
   Membership& membership_;
   std::int64_t max_stream_count_;
-  /// What this host has seen since its previous reports.
-  std::map<AccountId, std::map<std::string, std::optional<TimePoint>>> unreported_;
+  /// The keys of the viewings that this host has served since its previous reports.
+  std::map<AccountId, std::set<std::string>> unreported_;
   /// The viewings that have recently played at this host.
   std::map<std::string, Stream> local_streams_;
   /// The viewings that this host refuses, each until a time.
