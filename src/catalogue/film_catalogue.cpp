@@ -19,7 +19,7 @@ constexpr std::size_t copied_peer_count = 8;
 std::optional<std::string> find_obsolete_torrent(const FilmEntry& previous, const FilmEntry& next) {
   const auto list_digests = [](const FilmEntry& entry) {
     const Addition* addition = entry.find_current_addition();
-    return addition != nullptr ? sort_current_torrents(*addition) : std::vector<std::string>();
+    return addition != nullptr ? addition->list_current_torrents() : std::vector<std::string>();
   };
   for (const std::string& digest : list_digests(previous)) {
     if (std::ranges::count(list_digests(next), digest) == 0) {

@@ -19,13 +19,6 @@ bool is_purged(const Addition& addition) {
           purge->second.written_at >= addition.removed_at);
 }
 
-std::string compute_id(const Json& content) { return encode_hex(compute_sha256(dump_json(content)).substr(0, 8)); }
-
-std::string import_addition_id(const std::string& id, const std::string& previous_fleet_id,
-                               const std::string& fleet_id) {
-  return previous_fleet_id == fleet_id ? id : compute_id({previous_fleet_id, fleet_id, id});
-}
-
 /// The join of a request's `withdrawn_elsewhere` with a lower status. It outranks every converted state, and its
 /// version is exact as a JSON number.
 constexpr Mark conflicting_request{PinStatus::suspended, (Timestamp{1} << 53) - 1};
@@ -37,15 +30,10 @@ bool has_unconverted_live_request(const Addition& addition) {
   });
 }
 
-/// Returns the addition's id and the key in Addition::pins.
-std::pair<std::string, std::string> split_pin_id(const PinId& pin) {
-  const std::size_t separator = pin.value.find('/');
-  return {pin.value.substr(0, separator), pin.value.substr(separator + 1)};
-}
-
 PinStatus get_status_of_pin(const FilmEntry& entry, const PinId& pin) {
-  const auto [addition_id, key] = split_pin_id(pin);
-  const auto addition = entry.additions.find(addition_id);
+  const std::size_t separator = pin.value.find('/');
+  const auto addition = entry.additions.find(pin.value.substr(0, separator));
+  const std::string key = pin.value.substr(separator + 1);
   if (addition == entry.additions.end() || !addition->second.pins.contains(key)) {
     return PinStatus::suspended;
   }
@@ -122,6 +110,8 @@ std::vector<std::string> Addition::list_current_torrents() const {
       digests.push_back(digest);
     }
   }
+  std::ranges::sort(digests, std::greater(),
+                    [&](const std::string& digest) { return std::tie(torrents.at(digest).written_at, digest); });
   return digests;
 }
 
@@ -218,7 +208,8 @@ FilmEntry import_entry(FilmEntry entry, const std::string& fleet_id) {
     }
     std::ranges::for_each(std::views::values(addition.requests), demote);
     std::ranges::for_each(std::views::values(addition.pins), demote, &Pin::release);
-    const std::string imported_id = import_addition_id(id, entry.fleet_id, fleet_id);
+    const std::string imported_id =
+        encode_hex(compute_sha256(dump_json(Json{entry.fleet_id, fleet_id, id})).substr(0, 8));
     if (!is_generated_fleet_id(fleet_id) && has_unconverted_live_request(addition)) {
       // Every host derives the same request, and no removal of the previous fleet names it.
       addition.requests.try_emplace(imported_id);

@@ -72,6 +72,7 @@ struct Addition {
   /// Returns the lowest status of the requests.
   PinStatus get_status() const;
   bool is_live() const { return get_status() == PinStatus::live; }
+  /// Returns their digests, the latest first.
   std::vector<std::string> list_current_torrents() const;
   Timestamp get_latest_timestamp() const;
   void join(const Addition& other);

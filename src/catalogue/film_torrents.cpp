@@ -52,24 +52,16 @@ void apply_source_choice(std::optional<TorrentDescription>& torrent, const std::
 }
 
 std::string get_latest_digest(const Addition& addition) {
-  const std::vector<std::string> digests = sort_current_torrents(addition);
+  const std::vector<std::string> digests = addition.list_current_torrents();
   return digests.empty() ? "none" : digests.front();
 }
 
 }  // namespace
 
-std::vector<std::string> sort_current_torrents(const Addition& addition) {
-  std::vector<std::string> digests = addition.list_current_torrents();
-  std::ranges::sort(digests, std::greater(), [&](const std::string& digest) {
-    return std::pair(addition.torrents.at(digest).written_at, digest);
-  });
-  return digests;
-}
-
 std::vector<std::string> list_unmerged_torrents(const FilmEntry& entry) {
   std::vector<std::string> digests;
   if (const Addition* current = entry.find_current_addition()) {
-    digests = sort_current_torrents(*current);
+    digests = current->list_current_torrents();
     std::erase(digests, get_latest_digest(*current));
     for (const Addition& other : std::views::values(entry.additions) | std::views::filter(&Addition::is_live)) {
       std::ranges::copy_if(other.list_current_torrents(), std::back_inserter(digests),
@@ -105,7 +97,7 @@ void FilmTorrents::start() {
 }
 
 Task<std::optional<EncodedTorrent>> FilmTorrents::load_stored_torrent(FilmId film, const Addition& addition) {
-  for (const std::string& digest : sort_current_torrents(addition)) {
+  for (const std::string& digest : addition.list_current_torrents()) {
     if (auto torrent = co_await store_.load_torrent(film, digest)) {
       co_return torrent;
     }

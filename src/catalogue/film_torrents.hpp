@@ -69,8 +69,6 @@ class FilmTorrents {
   Subscription replica_subscription_;
 };
 
-/// Returns the digests of the current torrents of `addition`, the latest first.
-std::vector<std::string> sort_current_torrents(const Addition& addition);
 /// Returns the digests of the torrents of live additions that the latest one of the current addition does not include.
 std::vector<std::string> list_unmerged_torrents(const FilmEntry& entry);
 

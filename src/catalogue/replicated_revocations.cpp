@@ -158,7 +158,9 @@ Task<bool> ReplicatedRevocations::add_revocation(Revocation revocation) {
   }
   bool is_published = false;
   try {
-    co_await start_task(loop_, publish_revocation(revocation.key)).get(loop_.now() + publication_timeout);
+    const Etcd::KeyRange expired_range{revocation_topic.get_key(""), revocation_topic.get_key(get_first_live_key())};
+    co_await start_task(loop_, map_.publish_value(revocation.key, expired_range))
+        .get(loop_.now() + publication_timeout);
     is_published = true;
   } catch (const Error& error) {
     log_warning("revocation_not_published", {{"reason", error.what()}});
@@ -178,12 +180,6 @@ Task<bool> ReplicatedRevocations::add_revocation(Revocation revocation) {
                 "request at another host");
   }
   co_return is_published;
-}
-
-/// Each write also deletes the expired revocations.
-Task<> ReplicatedRevocations::publish_revocation(std::string key) {
-  return map_.publish_value(
-      std::move(key), Etcd::KeyRange{revocation_topic.get_key(""), revocation_topic.get_key(get_first_live_key())});
 }
 
 Task<bool> ReplicatedRevocations::deliver_to_peers(RevocationDelivery delivery) {

@@ -45,7 +45,6 @@ class ReplicatedRevocations : public Revocations, private ReplicatedMap::Mediato
   /// Counts the expired revocations of a shard, and erases those beyond the limit.
   void trim_shard(std::size_t shard_index);
   void trim_shards();
-  Task<> publish_revocation(std::string key);
   /// Returns whether a peer has stored `delivery`. Unless that is published, it waits for all peers that answer.
   Task<bool> deliver_to_peers(RevocationDelivery delivery);
   Task<NoMessage> store_delivery(RevocationDelivery delivery);

@@ -101,7 +101,7 @@ Task<bool> LegacyCatalogue::modify_entry(FilmId film, Planner plan) {
     // The other members order the entry among the hosts of the previous release, and stay as they are.
     Json value = parse_etcd_value<Json>(stored).value_or(Json{{"is_local", false}});
     value.update({{"record", *derive_record(film, *next)},
-                  {"torrent_digest", sort_current_torrents(*next->find_current_addition()).at(0)},
+                  {"torrent_digest", next->find_current_addition()->list_current_torrents().at(0)},
                   {"version", replica_.make_command_id().timestamp},
                   {"change_versions", nullptr}});
     const Etcd::Write write{.key = stored.key, .value = dump_json(value), .expected_revision = stored.revision};
