@@ -189,6 +189,16 @@ TEST_F(ProgressTest, AllowsOnlyAFaultOfAHostThatIsInvolved) {
   EXPECT_EQ(count_starved(), 0);
 }
 
+TEST_F(ProgressTest, AllowsAFaultOfTheHostThatFailedToOpenALink) {
+  add_long_wait();
+  add_fault(9, 10, "pause_host", {{"host_index", 2}});
+  add_request(10, 11, {{"kind", "link"}, {"status", 0}, {"error", "timeout"}, {"host_index", 0}});
+  EXPECT_EQ(count_starved(), 1);
+
+  add_request(11, 12, {{"kind", "link"}, {"status", 0}, {"error", "timeout"}, {"host_index", 2}});
+  EXPECT_EQ(count_starved(), 0);
+}
+
 TEST_F(ProgressTest, NamesTheDeliveryOfASavedSegment) {
   presave_segments(60);
   add_long_wait();
