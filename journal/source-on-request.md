@@ -126,3 +126,12 @@ On twelve hosts at full cost, one holder had two popular films, and seeks in `so
 | A link's backward seek had the priority of read-ahead, because it lay in the range that the link had read | A request for an earlier keyframe interval is a seek. A waiting viewer also raises the priority of a job that exists |
 | A job ran 2 s after the edge had taken another holder's answer | The last request that leaves stops its job |
 | Five consecutive segments each waited 0.4 s for the hedge | The overtaken holder is asked last for 30 s. Remembering the winner instead would keep an edge on another site for as long as it has viewers |
+
+## An edge's first request
+
+An edge asked the film's owner for the holders before its first request for a film. That is a round trip, usually to another site, in almost every open. And
+when a site of 48 hosts was lost, the two slowest waits of our own player, 4.3 and 6.6 s, were edges whose call to a silent owner timed out: they took the saved path, which
+needs a new owner and the index, while a holder in their own site was making segments for other edges.
+
+The copies are almost always where the placement puts them, and any host can make a segment from another's copy. So the edge asks the placement's hosts until the owner has
+answered. A wrong guess costs that segment a second crossing. The gain is in [the runs](where-time-goes.md).

@@ -31,7 +31,8 @@ void FaultTracker::observe(const Event& event) {
   } else if (event.name == "opened") {
     viewer_hosts_[event.get("viewer")] = event.get<std::set<int>>("hosts");
     viewer_hosts_[event.get("viewer_id")].merge(event.get<std::set<int>>("hosts"));
-  } else if ((event.is_request("open") || event.is_request("link") || event.is_request("master")) && !event.is_success()) {
+  } else if ((event.is_request("open") || event.is_request("link") || event.is_request("master")) &&
+             !event.is_success()) {
     viewer_hosts_[event.get("viewer_id")].insert(event.get_host());
   }
 }

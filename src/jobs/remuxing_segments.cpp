@@ -36,7 +36,7 @@ Task<std::optional<Bytes>> RemuxingSegments::fetch(SegmentKey key, FetchOptions 
       co_return segment;
     }
     std::vector<SearchAttempt<Bytes>> attempts;
-    for (const HostId& host : co_await list_remux_hosts(key)) {
+    for (const HostId& host : list_remux_hosts(key)) {
       attempts.emplace_back(std::bind_front(&RemuxingSegments::request_segment, this, host, attempts.empty(),
                                             UnsavedSegmentRequest{key, options.is_viewer_waiting}));
     }
@@ -60,8 +60,8 @@ bool RemuxingSegments::should_request(const SegmentKey& key) const {
          is_made_on_request(*film, key.track.rendition) && !refused_films_.contains(key.track.film);
 }
 
-Task<std::vector<HostId>> RemuxingSegments::list_remux_hosts(SegmentKey key) {
-  std::vector<HostId> hosts = co_await sources_.list_holders(key.track.film);
+std::vector<HostId> RemuxingSegments::list_remux_hosts(const SegmentKey& key) {
+  std::vector<HostId> hosts = sources_.list_holders(key.track.film);
   std::erase_if(hosts, [&](const HostId& host) {
     const auto entry = membership_.get_hosts().find(host);
     return entry == membership_.get_hosts().end() || entry->second.is_impaired() ||
@@ -78,7 +78,7 @@ Task<std::vector<HostId>> RemuxingSegments::list_remux_hosts(SegmentKey key) {
     (demoted_hosts_.contains({key.track.film, host}) ? demoted : ranked).push_back(host);
   }
   ranked.insert(ranked.end(), demoted.begin(), demoted.end());
-  co_return ranked;
+  return ranked;
 }
 
 Task<std::optional<Bytes>> RemuxingSegments::request_segment(HostId host, bool is_first_host,

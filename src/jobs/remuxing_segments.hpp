@@ -40,7 +40,7 @@ class RemuxingSegments final : public SegmentService {
  private:
   bool should_request(const SegmentKey& key) const;
   /// Returns the hosts that can make `key`, the best first.
-  Task<std::vector<HostId>> list_remux_hosts(SegmentKey key);
+  std::vector<HostId> list_remux_hosts(const SegmentKey& key);
   Task<std::optional<Bytes>> request_segment(HostId host, bool is_first_host, UnsavedSegmentRequest request,
                                              std::stop_token stop);
 

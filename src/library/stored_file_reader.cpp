@@ -62,18 +62,29 @@ std::vector<HostId> StoredFileReader::list_whole_copies(const FilmLocation& loca
   return holders;
 }
 
-Task<std::vector<HostId>> StoredFileReader::list_holders(FilmId film) {
+std::vector<HostId> StoredFileReader::list_holders(const FilmId& film) {
   if (const auto cached = locations_.find(film); cached && context_.loop.now() - cached->time > holder_list_lifetime) {
     locations_.insert(film, {cached->location, context_.loop.now()}, 1);
     context_.loop.spawn(refresh_location(film));
   }
   std::vector<HostId> holders = list_whole_copies(reader_.locate_local_copy(film));
+  bool is_located = true;
   for (const Duration maximum_age : {Duration::max(), refresh_interval}) {
     if (holders.empty()) {
-      holders = list_whole_copies(*co_await locate_film(film, maximum_age).get());
+      const auto location = locate_film(film, maximum_age);
+      is_located = location.is_ready() && location.get_result()->file;
+      holders = is_located ? list_whole_copies(*location.get_result()) : holders;
     }
   }
-  co_return holders;
+  return is_located ? holders : list_placed_hosts(film);
+}
+
+std::vector<HostId> StoredFileReader::list_placed_hosts(const FilmId& film) const {
+  const HostDirectory& directory = context_.hosts;
+  std::vector<HostId> hosts = directory.rank_with_held_hosts(film.value, get_copy_count(directory.get_fleet_size()));
+  std::erase_if(hosts, std::not_fn(context_.make_reachability_filter()));
+  std::ranges::sort(hosts);
+  return hosts;
 }
 
 Task<> StoredFileReader::refresh_location(FilmId film) {

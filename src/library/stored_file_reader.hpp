@@ -12,8 +12,8 @@ class StoredFileReader {
 
   /// See FilmSourceManager::read_stored().
   Task<Bytes> read_range(FilmId film, ByteRange range, std::stop_token stop);
-  /// See FilmSourceManager::list_holders(). It waits for the owner only if it knows no reachable holder.
-  Task<std::vector<HostId>> list_holders(FilmId film);
+  /// See FilmSourceManager::list_holders().
+  std::vector<HostId> list_holders(const FilmId& film);
 
  private:
   struct CachedLocation {
@@ -24,6 +24,8 @@ class StoredFileReader {
   Task<Bytes> read_at(const FilmId& film, const FilmLocation& location, ByteRange range, std::stop_token stop);
   /// Returns the reachable hosts of `location` that have all of the file.
   std::vector<HostId> list_whole_copies(const FilmLocation& location) const;
+  /// Returns the reachable hosts on which the film's copies belong, in the order of list_whole_copies().
+  std::vector<HostId> list_placed_hosts(const FilmId& film) const;
   /// Returns the cached location, or asks the owner if there is none or it is older than `maximum_age`.
   Future<std::shared_ptr<const FilmLocation>> locate_film(const FilmId& film, Duration maximum_age);
   Task<std::shared_ptr<const FilmLocation>> ask_owner(FilmId film);

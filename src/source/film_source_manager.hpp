@@ -32,8 +32,9 @@ class FilmSourceManager {
   /// the rest of `range`. The result is empty if the library lacks the first byte. It works on any host, and joins no
   /// swarm.
   virtual Task<Bytes> read_stored(FilmId film, ByteRange range, std::stop_token stop) = 0;
-  /// Returns this host if it stores all of the film's file, and otherwise the reachable hosts that are known to.
-  virtual Task<std::vector<HostId>> list_holders(FilmId /*film*/) { co_return std::vector<HostId>(); }
+  /// Returns this host if it stores all of the film's file, and otherwise the reachable hosts that are known to. While
+  /// the film's owner has yet to name them, it returns the hosts on which the copies belong.
+  virtual std::vector<HostId> list_holders(const FilmId& /*film*/) { return {}; }
 };
 
 }  // namespace playhead

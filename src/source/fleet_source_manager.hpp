@@ -51,7 +51,7 @@ class FleetSourceManager final : public FilmSourceManager {
   void require_source_tag(const FilmId& film, const std::optional<std::string>& tag) const override;
   void set_viewer_positions(const FilmId& film, const SegmentSet& positions) override;
   Task<Bytes> read_stored(FilmId film, ByteRange range, std::stop_token stop) override;
-  Task<std::vector<HostId>> list_holders(FilmId film) override { return stored_files_.list_holders(std::move(film)); }
+  std::vector<HostId> list_holders(const FilmId& film) override { return stored_files_.list_holders(film); }
 
  private:
   struct Session {

@@ -51,6 +51,40 @@ struct SiteLibraryTest : testing::Test, LibraryFleet {
   std::vector<FilmId> films;
 };
 
+TEST_F(SiteLibraryTest, AHostListsTheHoldersWithoutWaitingForASilentOwner) {
+  site_count = 3;
+  keep_films();
+  for (const FilmId& film : films) {
+    const std::vector<int> holders = find_copies(list_chunk_keys(film).at(0));
+    const std::vector<int> ranking = rank_hosts(film);
+    const int edge = *std::ranges::find_if(ranking.begin() + 1, ranking.end(),
+                                           [&](int number) { return std::ranges::count(holders, number) == 0; });
+    std::vector<HostId> expected;
+    std::ranges::transform(holders, std::back_inserter(expected), get_host_id);
+    std::ranges::sort(expected);
+    set_isolated(ranking.front(), true);
+    EXPECT_EQ(get_host(edge).manager.list_holders(film), expected);
+    set_isolated(ranking.front(), false);
+    time.advance(10s);
+  }
+}
+
+TEST_F(SiteLibraryTest, AHostListsTheHoldersThatTheOwnerNamesOnceItHasAnswered) {
+  keep_films();
+  start_hosts(3 * host_count);
+  std::int64_t changed_count = 0;
+  for (const FilmId& film : films) {
+    const std::vector<HostId> likely_holders = get_host(3 * host_count - 1).manager.list_holders(film);
+    time.advance(100ms);
+    const std::vector<HostId> holders = get_host(3 * host_count - 1).manager.list_holders(film);
+    std::vector<HostId> copies;
+    std::ranges::transform(find_copies(list_chunk_keys(film).at(0)), std::back_inserter(copies), get_host_id);
+    EXPECT_THAT(holders, testing::AllOf(testing::Not(testing::IsEmpty()), testing::IsSubsetOf(copies)));
+    changed_count += holders != likely_holders ? 1 : 0;
+  }
+  EXPECT_GT(changed_count, 0);
+}
+
 TEST_F(SiteLibraryTest, ALostSiteLeavesEveryFilmReadableAndNeitherItNorItsReturnCopiesAny) {
   site_count = 3;
   keep_films();
