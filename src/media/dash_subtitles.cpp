@@ -1,13 +1,7 @@
 #include "media/dash_subtitles.hpp"
 
-#include <cmath>
-#include <optional>
-
-#include <boost/algorithm/string/find_iterator.hpp>
-#include <boost/algorithm/string/finder.hpp>
-
 #include "core/byte_order.hpp"
-#include "core/interval_set.hpp"
+#include "media/webvtt_cues.hpp"
 
 namespace playhead {
 namespace {
@@ -36,43 +30,15 @@ constexpr std::string_view block_header = "\x81\0\0\0"sv;
 /// libavformat reads half of this to detect the container.
 constexpr std::size_t min_segment_size = 4096;
 /// It bounds the padding of one segment.
-constexpr int max_cue_count = 64;
-
-struct Cue {
-  Interval<std::int64_t> time_ms;
-  std::string_view settings;
-  std::string_view text;
-};
+constexpr std::size_t max_cue_count = 64;
 
 std::string encode_element(std::string_view id, std::string_view content) {
   constexpr std::uint64_t eight_byte_size_marker = 1ULL << 56;
   return std::string(id).append(encode_integer<8>(eight_byte_size_marker | content.size())).append(content);
 }
 
-/// `text` begins with "hh:mm:ss.ttt".
-std::int64_t parse_time_ms(std::string_view text) {
-  const auto get_digit = [&](std::size_t offset) -> std::int64_t { return text[offset] - '0'; };
-  const auto get_pair = [&](std::size_t offset) { return 10 * get_digit(offset) + get_digit(offset + 1); };
-  return ((get_pair(0) * 60 + get_pair(3)) * 60 + get_pair(6)) * 1000 + 10 * get_pair(9) + get_digit(11);
-}
-
-/// Returns nullopt unless `block` is a text cue as the subtitle encoder writes them.
-std::optional<Cue> parse_cue(std::string_view block) {
-  constexpr std::size_t time_size = "00:00:00.000"sv.size();
-  constexpr std::string_view arrow = " --> ";
-  constexpr std::size_t times_size = 2 * time_size + arrow.size();
-  const std::size_t line_size = block.find('\n');
-  if (line_size == std::string_view::npos || line_size < times_size || !block.substr(time_size).starts_with(arrow)) {
-    return std::nullopt;
-  }
-  const std::size_t settings_offset = std::min(times_size + 1, line_size);
-  return Cue{{parse_time_ms(block), parse_time_ms(block.substr(times_size - time_size))},
-             block.substr(settings_offset, line_size - settings_offset),
-             block.substr(line_size + 1)};
-}
-
 /// The cue's offset is congruent to `index`, and so differs from those in the other segments.
-void append_cue(std::string& file, const Cue& cue, SegmentIndex index, std::int64_t segment_count) {
+void append_cue(std::string& file, const WebVttCue& cue, SegmentIndex index, std::int64_t segment_count) {
   const std::int64_t padding_size = ((index.value - std::ssize(file)) % segment_count + segment_count) % segment_count;
   const std::string block = fmt::format("{}\n{}\n{}", block_header, cue.settings, cue.text);
   file += encode_element(void_id, std::string(padding_size, 0));
@@ -86,22 +52,16 @@ void append_cue(std::string& file, const Cue& cue, SegmentIndex index, std::int6
 }  // namespace
 
 std::string format_dash_subtitles(std::string_view segment, const Timeline& timeline, SegmentIndex index) {
-  const Interval<std::int64_t> time_ms{std::llround(timeline.get_segment_start_s(index) * 1000),
-                                       std::llround(timeline.get_segment_start_s(index + 1) * 1000)};
+  const Interval<std::int64_t> time_ms = get_segment_time_ms(timeline, index);
   const std::string track = encode_element(track_number_id, "\1") + encode_element(track_type_id, subtitle_track_type) +
                             encode_element(codec_id, "D_WEBVTT/SUBTITLES");
   std::string file = encode_element(ebml_id, encode_element(doc_type_id, "matroska"))
                          .append(segment_of_unknown_size)
                          .append(encode_element(tracks_id, encode_element(track_entry_id, track)));
-  int cue_count = 0;
-  for (auto block = boost::make_split_iterator(segment, boost::first_finder("\n\n"));
-       !block.eof() && cue_count < max_cue_count; ++block) {
-    if (std::optional<Cue> cue = parse_cue({block->begin(), block->end()});
-        cue && !cue->time_ms.intersect(time_ms).empty()) {
-      cue->time_ms = cue->time_ms.intersect(time_ms);
-      append_cue(file, *cue, index, timeline.get_segment_count());
-      ++cue_count;
-    }
+  std::vector<WebVttCue> cues = list_clipped_cues(segment, time_ms);
+  cues.resize(std::min(cues.size(), max_cue_count));
+  for (const WebVttCue& cue : cues) {
+    append_cue(file, cue, index, timeline.get_segment_count());
   }
   append_cue(file, {{time_ms.end - 1, time_ms.end}, "", "<b></b>"}, index, timeline.get_segment_count());
   return file + encode_element(void_id, std::string(min_segment_size - std::min(file.size(), min_segment_size), 0));

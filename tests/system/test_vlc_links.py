@@ -1,8 +1,11 @@
 """What VLC and GStreamer get from a plain link of `source`."""
 
+import re
+
 import pytest
 
 from harness import run_command
+from harness.browser import make_numbered_film
 from test_plain_links import FRAME_RATE, decode_frames, make_source_film, open_source_link, play_with_vlc, run_vlc
 
 
@@ -56,6 +59,16 @@ def test_gstreamer_keeps_reordered_frames_with_their_sound(reordered_link, tmp_p
     )
     run_command("gst-launch-1.0", "--quiet", *pipeline.split())
     assert measure_picture_delay_s(tmp_path / "played.mkv") == pytest.approx(0, abs=0.04)
+
+
+def test_gstreamer_gets_a_long_cue_in_contiguous_parts_of_one_segment_each(environment, host, tmp_path):
+    link = open_source_link(environment, host, make_numbered_film(tmp_path / "film.mkv", 8, "320x180"))
+    sinks = ["video-sink=fakesink", "audio-sink=fakesink", f"text-sink=webvttenc ! filesink location={tmp_path}/cues"]
+    run_command("gst-launch-1.0", "--quiet", "playbin3", f"uri={link}", *sinks)
+    # The demuxer adds a minute to the timestamps of a text track.
+    cues = re.findall(r"00:01:(\S+) --> 00:01:(\S+)\n(.*)", (tmp_path / "cues").read_text())
+    expected = [(start_s, start_s + 2, "Subtitle from 0 s") for start_s in (0, 2, 4, 6)]
+    assert [(float(start_s), float(end_s), text) for start_s, end_s, text in cues] == expected
 
 
 def test_start_time_of_vlc_applies_only_to_a_link_without_a_position(environment, host, tmp_path):

@@ -7,6 +7,7 @@
 #include "media/mp4_fragment.hpp"
 #include "media/silent_segment.hpp"
 #include "media/source_segment.hpp"
+#include "media/webvtt_cues.hpp"
 
 namespace playhead {
 
@@ -21,6 +22,10 @@ bool is_switch_refusal(const Error& error, TimePoint now, TimePoint switch_refus
 }
 
 Bytes format_frames(const SegmentRequest& request, const Bytes& stored, const SourceFormat& format) {
+  if (format.clips_cues && !stored.empty()) {
+    const Timeline& timeline = request.film->info.timeline;
+    return Bytes(clip_webvtt_segment(stored.view(), get_segment_time_ms(timeline, request.key.index)));
+  }
   if (!format.parameter_sets.empty()) {
     return Bytes(prepend_to_first_sample(stored.view(), format.parameter_sets));
   }

@@ -26,6 +26,8 @@ struct SourceFormat {
   SegmentRange hidden;
   /// Set for several audio segments in one response, where no redirect can replace a single damaged one with silence.
   bool fills_damaged_audio = false;
+  /// See PlayerTraits::needs_clipped_cues.
+  bool clips_cues = false;
   /// From then on, ErrorCode::over_capacity is passed on if another rendition is available.
   TimePoint switch_refusal_time = no_deadline;
   /// NAL units that precede the first sample of each segment of a transcode, for a player with another init segment.

@@ -38,7 +38,7 @@ PlayerTraits identify_player(const HttpRequest& request) {
             .all_frames_lead = DecodingLead::none};
   }
   if (user_agent.starts_with("GStreamer ")) {
-    return {.all_frames_lead = DecodingLead::minimal};
+    return {.all_frames_lead = DecodingLead::minimal, .needs_clipped_cues = true};
   }
   const bool is_mpv = user_agent.starts_with("libmpv") || user_agent.starts_with("mpv ");
   const bool is_ffmpeg = user_agent.starts_with("Lavf/");

@@ -42,6 +42,8 @@ struct PlayerTraits {
   /// Set for a player that conceals the corrupt frames of `source`, at which a browser ends playback. GStreamer needs a
   /// lead, because it delays the frames of each fragment by its largest negative composition offset.
   std::optional<DecodingLead> all_frames_lead;
+  /// GStreamer plays only while it has subtitles beyond the current cue's end, which may be far ahead of the encoder.
+  bool needs_clipped_cues = false;
   /// Chromium's decoders cannot start at a recovery point.
   bool is_chromium = false;
   /// Chromium's own HLS player switches between variants with different video codecs, and then fails.

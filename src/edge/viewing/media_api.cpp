@@ -66,6 +66,7 @@ SourceFormat choose_format(const ApiRequest& request, const SegmentRequest& segm
           .all_frames_lead = segment.key.track.rendition == source_rendition ? player.all_frames_lead : std::nullopt,
           .hidden = name.hidden,
           .fills_damaged_audio = kind == RenditionKind::audio && name.range.size() > 1,
+          .clips_cues = kind == RenditionKind::subtitles && player.needs_clipped_cues,
           .switch_refusal_time = kind == RenditionKind::video && can_switch ? now + switch_refusal_delay : no_deadline};
 }
 

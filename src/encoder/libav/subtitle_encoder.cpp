@@ -14,6 +14,7 @@
 #include "media/subtitles/cue_text.hpp"
 #include "media/subtitles/font_bundle.hpp"
 #include "media/subtitles/text_encoding.hpp"
+#include "media/webvtt_cues.hpp"
 
 namespace playhead {
 namespace {
@@ -274,18 +275,13 @@ int get_dvd_height(const AVCodecParameters& video, double frames_per_second) {
   return std::lround(frames_per_second) % 25 == 0 ? 576 : 480;
 }
 
-std::string format_cue_time(std::int64_t time_ms) {
-  return fmt::format("{:02}:{:02}:{:02}.{:03}", time_ms / 3'600'000, time_ms / 60'000 % 60, time_ms / 1000 % 60,
-                     time_ms % 1000);
-}
-
 Bytes format_segment(std::span<const Cue> cues, std::string_view note = "") {
   const auto end_line = [](const std::string& text) { return text.empty() ? text : text + '\n'; };
   std::string output = std::string(empty_webvtt_segment).append(note);
   for (const Cue& cue : cues) {
-    output +=
-        fmt::format("{}{} --> {}{}\n{}\n", end_line(cue.identifier), format_cue_time(cue.time_ms.begin),
-                    format_cue_time(cue.time_ms.end), cue.text.is_at_top ? " line:0" : "", end_line(cue.text.payload));
+    output += fmt::format("{}{} --> {}{}\n{}\n", end_line(cue.identifier), format_webvtt_time(cue.time_ms.begin),
+                          format_webvtt_time(cue.time_ms.end), cue.text.is_at_top ? " line:0" : "",
+                          end_line(cue.text.payload));
   }
   return Bytes(std::move(output));
 }

@@ -10,6 +10,7 @@
 #include "media/link_variants.hpp"
 #include "media/master_playlist.hpp"
 #include "media/mp4_fragment.hpp"
+#include "media/webvtt_cues.hpp"
 
 namespace playhead {
 namespace {
@@ -162,6 +163,15 @@ TEST(PlaylistTest, DashSubtitlesHaveOffsetsOfTheirOwn) {
     EXPECT_THAT(file, Not(HasSubstr("NOTE")));
   }
   EXPECT_EQ(offsets.size(), 200);
+}
+
+TEST(PlaylistTest, ClippedCuesCoverOnlyTheirSegment) {
+  const std::string segment = fmt::format(
+      "{}00:00:01.000 --> 01:00:05.000 line:0\nA\nB\n\n00:00:04.500 --> 00:00:05.000\nC\n\n", empty_webvtt_segment);
+  EXPECT_EQ(clip_webvtt_segment(segment, {4000, 6000}),
+            fmt::format("{}00:00:04.000 --> 00:00:06.000 line:0\nA\nB\n\n00:00:04.500 --> 00:00:05.000\nC\n\n",
+                        empty_webvtt_segment));
+  EXPECT_EQ(clip_webvtt_segment(segment, {0, 1000}), empty_webvtt_segment);
 }
 
 TEST(PlaylistTest, KeyframeEntryHasTheFirstSampleForTheWholeDuration) {
