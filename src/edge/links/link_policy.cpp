@@ -251,8 +251,10 @@ double LinkPolicy::estimate_buffer_s(const OpenRequest& request, Relation relati
 }
 
 bool LinkPolicy::is_reversal(const OpenRequest& request) const {
-  return request.rendition == source_rendition && latest_->rendition == playhead_.rendition && latest_->streak == 1 &&
-         request.start_s <= latest_->start_s && !has_held_request();
+  // A player that abandons a slow request chooses a lower bit rate, and soon tries again.
+  return request.rendition == source_rendition && request.bits_per_second > video_bits_per_second_ &&
+         latest_->rendition == playhead_.rendition && latest_->streak == 1 && request.start_s <= latest_->start_s &&
+         !has_held_request();
 }
 
 bool LinkPolicy::has_settled(TimePoint now) const {

@@ -383,6 +383,19 @@ TEST_F(LinkPolicyTest, ReturnToSourceAfterARefusalReleasesTheEncoderAtOnce) {
   EXPECT_EQ(statement->rendition, source_rendition);
 }
 
+TEST_F(LinkPolicyTest, EncoderContinuesWhileThePlayerAbandonsItsRequestsForALowerSource) {
+  std::ranges::find(info.renditions, source_rendition, &Rendition::id)->bits_per_second = 500'000;
+  save_source();
+  play_segments("source", 20);
+  for (int index = 20; index < 23; ++index) {
+    Request& abandoned = begin_request("1080p", index);
+    advance_time(300ms);
+    end_request(abandoned);
+    fetch_segment("source", index);
+  }
+  EXPECT_THAT(started_renditions, ElementsAre("source", "1080p"));
+}
+
 TEST_F(LinkPolicyTest, SwitchAfterAStallThatLookedLikeAPauseIsNotDelayed) {
   play_segments("720p", 40);
   for (int stall = 0; stall < 3; ++stall) {
