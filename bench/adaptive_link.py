@@ -1,7 +1,8 @@
 """Measures the freezes of stock players on an adaptive link while their bandwidth falls and recovers.
 
 Each run of Playhead has a new host with real x264, a kept film and nothing saved. The runs of nginx, which alternate
-with them, serve the same playlists and segments from files.
+with them, serve the same playlists and segments from files. The server `prepared` is a host that has been idle, and so
+has made the film's first seconds in every transcode.
 
     PYTHONPATH=bench:tests/system python3 bench/adaptive_link.py WORK_DIRECTORY
 """
@@ -24,7 +25,7 @@ from urllib.parse import urljoin, urlsplit
 from adaptive_players import COMMANDS, AdaptivePlayer
 from harness import Environment, Host, Process, find_free_address, get_binary, send_request, wait_until
 from harness.viewer_proxy import ViewerProxy
-from last_mile_films import get_film
+from last_mile_films import FORMATS, get_film
 from real_swarm.report import describe_samples
 
 FAST_MBIT_PER_S, SLOW_MBIT_PER_S = 12, 2.5
@@ -37,13 +38,17 @@ def make_environment() -> Iterator[Environment]:
         yield environment
 
 
-def start_playhead(environment: Environment, film: Path) -> tuple[Host, str]:
+def start_playhead(environment: Environment, film: Path, has_been_idle: bool = False) -> tuple[Host, str]:
     """Return the host and the default link, once the film is kept and its swarm has gone."""
     swarm = environment.start_swarm(film, throughput_ratio=60, piece_bytes=2 << 20)
-    host = environment.start_host({"encoder.backend": "x264", "source.keep": None, "source.bytes_per_second": 10**8})
+    config = {"encoder.backend": "x264", "source.keep": None, "source.bytes_per_second": 10**8}
+    idle_config = {"encoder.scan_delay_s": 1, "owner.idle_delay_s": 2, "owner.prepare_when_idle": True}
+    host = environment.start_host(config | (idle_config if has_been_idle else {}))
     film_id = host.add_film(swarm.torrent_path)
     wait_until(lambda: host.list_events("source_replicated"), "the film to be kept", timeout_s=300)
     swarm.kill()
+    if has_been_idle:
+        wait_until(lambda: host.list_events("idle_task_finished", task="starts"), "the prepared starts", timeout_s=600)
     return host, host.call_api("POST", "/v1/viewings", json={"film_id": film_id, "plain": True})["playlist_url"]
 
 
@@ -147,7 +152,7 @@ def run_once(options: argparse.Namespace, film: Path, player_name: str, server: 
             url = start_nginx(environment, film.with_suffix(".hls"))
             result = measure_playback(player_name, url, options.phases_s, trace_path)
         else:
-            host, url = start_playhead(environment, film)
+            host, url = start_playhead(environment, film, server == "prepared")
             result = measure_playback(player_name, url, options.phases_s, trace_path) | describe_host(host)
             shutil.copy(host.log_path, trace_path.with_suffix(".log"))
     result = {"player": player_name, "server": server, "run": run_index, "load": round(os.getloadavg()[0])} | result
@@ -161,10 +166,13 @@ def main() -> None:
     parser.add_argument("--run-count", type=int, default=20)
     parser.add_argument("--job-count", type=int, default=1, help="concurrent runs; each needs up to three cores")
     parser.add_argument("--players", nargs="+", choices=COMMANDS, default=list(COMMANDS))
-    parser.add_argument("--servers", nargs="+", choices=["playhead", "nginx"], default=["playhead", "nginx"])
+    parser.add_argument(
+        "--servers", nargs="+", choices=["playhead", "prepared", "nginx"], default=["playhead", "nginx"]
+    )
+    parser.add_argument("--film", choices=FORMATS, default="1080p")
     parser.add_argument("--phases-s", nargs=3, type=float, default=[15, 60, 25], help="fast, slow and fast again")
     options = parser.parse_args()
-    film = get_film(options.directory.resolve(), "1080p", 60 * (int(sum(options.phases_s)) // 60 + 1))
+    film = get_film(options.directory.resolve(), options.film, 60 * (int(sum(options.phases_s)) // 60 + 1))
     if "nginx" in options.servers:
         save_link(film)
     cases = [(player, server) for player in options.players for server in options.servers]

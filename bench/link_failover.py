@@ -138,6 +138,7 @@ def run_once(film: Path, buffer_s: float, player_name: str, setup: str, kind: st
             actions = {"kill": host.kill, "hang": host.pause, "retire": lambda: retire_and_kill(host, result)}
             Thread(target=actions[fault], daemon=True).start()
             result |= measure_progress(player, PLAYBACK_AFTER_FAULT_S)
+            result |= {"heights": player.list_heights()} if isinstance(player, AdaptivePlayer) else {}
         result |= {"has_404": list_404_counters(others) != earlier_counters, "load": round(os.getloadavg()[0])}
         print(json.dumps(result), flush=True)
 
