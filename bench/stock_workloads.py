@@ -15,7 +15,7 @@ from pathlib import Path
 from site_faults import SIMULATOR
 
 WORKLOAD_NAMES = ["dithering", "stray-probes", "seek-storm", "evening-library"]
-PLAYER_OPTIONS = {"own": [], "stock": ["--stock"]}
+PLAYER_OPTIONS: dict[str, list[str]] = {"own": [], "stock": ["--stock"]}
 SCALE_OPTIONS = "--scaled --byte-divisor 16 --peer-divisor 4".split()
 # Core-seconds per film second. A scaled encoder sleeps, so its CPU time says nothing.
 ENCODING_COSTS = {"1080p": 1.81, "720p": 0.98, "480p": 0.81, "360p": 0.66}
@@ -23,9 +23,9 @@ MAX_RATIO = 1.25
 
 
 def run_workload(directory: Path, name: str) -> None:
-    command = [SIMULATOR, "bench", directory / f"{name}.json", "--output-dir", directory / name, *SCALE_OPTIONS]
+    command: list[str | Path] = [SIMULATOR, "bench", directory / f"{name}.json", "--output-dir", directory / name]
     with (directory / f"{name}.log").open("w") as log:
-        subprocess.run(command, stdout=log, stderr=log)
+        subprocess.run([*command, *SCALE_OPTIONS], stdout=log, stderr=log)
 
 
 def pool_runs(runs: list[Path]) -> dict[str, float]:
