@@ -17,8 +17,8 @@ from site_faults import SIMULATOR
 WORKLOAD_NAMES = ["dithering", "stray-probes", "seek-storm", "evening-library"]
 PLAYER_OPTIONS: dict[str, list[str]] = {"own": [], "stock": ["--stock"]}
 SCALE_OPTIONS = "--scaled --byte-divisor 16 --peer-divisor 4".split()
-# Core-seconds per film second. A scaled encoder sleeps, so its CPU time says nothing.
-ENCODING_COSTS = {"1080p": 1.81, "720p": 0.98, "480p": 0.81, "360p": 0.66}
+# The cost model's core-seconds per film second at 3.3 Mbit/s. A scaled encoder sleeps instead.
+ENCODING_COSTS = {"1080p": 1.11, "720p": 0.69, "480p": 0.67, "360p": 0.51}
 MAX_RATIO = 1.25
 
 
