@@ -15,7 +15,16 @@ import pytest
 from harness import get_binary, make_sample_film, make_synthetic_film, run_command, send_request, wait_until
 from harness.commands import get_output, run_on_host, run_playhead
 from harness.disk_faults import flip_bit, list_chunk_files, wait_for_state
-from harness.previous_release import RELEASES, RENDITION, SWARM_OPTIONS, start_upgraded_deployment
+from harness.local_films import read_film_files
+from harness.previous_release import (
+    HOST_CONFIG,
+    POSTER,
+    RELEASES,
+    RELEASES_WITH_UPLOADS,
+    RENDITION,
+    SWARM_OPTIONS,
+    start_upgraded_deployment,
+)
 from harness.seeders import LibtorrentSeeder, find_free_port, write_torrent
 
 # The divisor is part of the simulated encoder's profile.
@@ -398,6 +407,43 @@ def test_library_commands_and_revocations_of_an_earlier_release_survive_an_upgra
     assert content == deployment.get_film("dubbed").compute_reference(RENDITION, index)
     film = host.call_api("GET", f"/v1/films/{film_id}")
     assert film["title"] == "Renamed" and "fr" in {track["language"] for track in film["tracks"]}
+
+
+def assert_upload_and_member_are_whole(deployment, host):
+    film_id = deployment.descriptions["uploaded"]["film_id"]
+    wait_for_state(host, film_id, "kept")
+    assert list(read_film_files(host, film_id).values()) == [deployment.get_film("uploaded").path.read_bytes()]
+    film = host.call_api("GET", f"/v1/films/{film_id}")
+    assert film["synopsis"] == "Plot"
+    wait_until(lambda: host.send_request("GET", film["poster_url"]).content == POSTER, "the poster")
+    headers = {"Authorization": f"Bearer {host.make_token('viewer', '--member', 'bob')}"}
+
+    def fetch_position_s():
+        return host.send_request("GET", f"/v1/me/films/{film_id}", headers=headers).json().get("position_s")
+
+    wait_until(lambda: fetch_position_s() == 12, "the member's position")
+    assert [device["name"] for device in host.call_api("GET", "/v1/me/devices", headers=headers)["devices"]] == ["Kodi"]
+    paths = json.loads((deployment.directory / "member.json").read_text())["device_paths"]
+    # The member's token has renewed the devices' lease, which is stored in the background.
+    wait_until(lambda: send_request("GET", f"{host.url}{paths['Kodi']}manifest.json").ok, "the device to be admitted")
+    assert not send_request("GET", f"{host.url}{paths['Lost']}manifest.json").ok
+
+
+@pytest.mark.parametrize("release", RELEASES_WITH_UPLOADS)
+@pytest.mark.parametrize("kind", ["single", "fleet"])
+def test_uploads_trash_members_and_backup_of_an_earlier_release_open_whole(environment, kind, release):
+    deployment = start_upgraded_deployment(environment, kind, release)
+    host = deployment.hosts[-1]
+    assert_upload_and_member_are_whole(deployment, host)
+
+    trashed_id = json.loads((deployment.directory / "member.json").read_text())["trashed_id"]
+    get_output(run_on_host(host, "undelete", trashed_id))
+    wait_for_state(host, trashed_id, "kept")
+    assert list(read_film_files(host, trashed_id).values()) == [deployment.get_film("trashed").path.read_bytes()]
+
+    new_host = environment.start_host(HOST_CONFIG)
+    get_output(run_on_host(new_host, "restore", deployment.directory / "backup"))
+    assert_upload_and_member_are_whole(deployment, new_host)
 
 
 def test_host_whose_worker_is_upgraded_saves_no_wrong_byte_and_restarts(environment, swarm, synthetic_film):

@@ -13,6 +13,7 @@ import tempfile
 from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from .cluster import Cluster, Etcd
 from .commands import get_output, run_on_host
@@ -23,10 +24,14 @@ from .host import Host
 from .process import Json, run_command, wait_until
 from .releases import seed_release
 
-# The last is the commit before the catalogue's entries became CRDTs.
-RELEASES = ["0.1.0", "0.2.0", "0.3.0", "fd916d25"]
+# fd916d25 is the commit before the catalogue's entries became CRDTs.
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "fd916d25", "fd623264"]
+RELEASES_WITH_UPLOADS = RELEASES[4:]
 HOST_CONFIG: Json = {"encoder.backend": "x264", "owner.run_ahead_s": 32, "source.keep": None}
 RENDITION = "360p"
+POSTER = b"\x89PNG\r\n\x1a\n" + bytes(100)
+# The archives' trash must not expire as they age.
+TRASH_RETENTION_S = 100 * 365 * 86400
 SWARM_OPTIONS: Json = {"torrent_version": "v1", "piece_bytes": 16384}
 
 
@@ -37,6 +42,7 @@ class Deployment:
     From release 0.2.0 on, it also has the whole source of the film "unwatched", and no segment of that film.
     From release 0.3.0 on, it keeps the renamed film "dubbed", which has an audio file, has removed the film
     "removed", and has revoked the member "ada".
+    From fd623264 on, it has what add_uploads_and_member() stores, and a backup.
     """
 
     directory: Path
@@ -63,6 +69,9 @@ def start_upgraded_deployment(environment: Environment, kind: str, release: str)
         archive.extractall(environment.directory / "archive")
     directory = environment.directory / "archive" / kind
     config = dict(HOST_CONFIG)
+    if release in RELEASES_WITH_UPLOADS:
+        config["store.trash_retention_s"] = TRASH_RETENTION_S
+        shutil.copyfile(directory.parent / "secret", environment.directory / "secret")
     if kind == "fleet":
         etcd = Etcd(environment.directory, "etcd")
         peer_url = etcd.command[etcd.command.index("--listen-peer-urls") + 1]
@@ -128,14 +137,36 @@ def add_library_films(environment: Environment, host: Host, content_directory: P
     return {"dubbed": film_id}
 
 
+def add_uploads_and_member(host: Host, directory: Path) -> dict[str, str]:
+    """Upload two films and remove one. Give the member "bob" a position, a device and a removed device."""
+    film_id, trashed_id = (
+        get_output(run_on_host(host, "add", directory.parent / f"{name}.mkv")).strip()
+        for name in ("uploaded", "trashed")
+    )
+    get_output(run_on_host(host, "edit", film_id, "--synopsis", "Plot", "--poster", directory.parent / "image.png"))
+    get_output(run_on_host(host, "remove", trashed_id))
+    headers = {"Authorization": f"Bearer {host.make_token('viewer', '--member', 'bob')}"}
+    host.call_api("PUT", f"/v1/me/films/{film_id}", headers=headers, json={"position_s": 12})
+    devices = {
+        name: host.call_api("POST", "/v1/me/devices", headers=headers, json={"name": name}) for name in ("Kodi", "Lost")
+    }
+    host.call_api("DELETE", f"/v1/me/devices/{devices['Lost']['device_id']}", headers=headers)
+    paths = {name: urlsplit(device["url"]).path for name, device in devices.items()}
+    (directory / "member.json").write_text(json.dumps({"device_paths": paths, "trashed_id": trashed_id}))
+    return {"uploaded": film_id}
+
+
 def fill_deployment(environment: Environment, directory: Path, release: str) -> None:
     cluster = environment.start_cluster(3, HOST_CONFIG) if directory.name == "fleet" else None
     hosts = cluster.hosts if cluster else [environment.start_host(HOST_CONFIG)]
     film_ids = {}
+    directory.mkdir()
     if release != "0.1.0":
         film_ids["unwatched"] = add_unwatched_film(environment, hosts, directory.parent / "unwatched.mkv")
     if release not in ("0.1.0", "0.2.0"):
         film_ids |= add_library_films(environment, hosts[0], directory.parent)
+    if release in RELEASES_WITH_UPLOADS:
+        film_ids |= add_uploads_and_member(hosts[0], directory)
     for host in hosts:
         host.config["owner.prefetch_whole_film"] = False
         host.restart()
@@ -155,7 +186,8 @@ def fill_deployment(environment: Environment, directory: Path, release: str) -> 
         lambda: any(host.list_events("ownership_ended", film=film_ids["partial"]) for host in hosts), "idle hosts"
     )
 
-    directory.mkdir()
+    if release in RELEASES_WITH_UPLOADS:
+        get_output(run_on_host(hosts[0], "backup", directory / "backup"))
     descriptions = {name: hosts[0].call_api("GET", f"/v1/films/{film_id}") for name, film_id in film_ids.items()}
     (directory / "films.json").write_text(json.dumps(descriptions))
     (directory / "export.jsonl").write_text(get_output(run_on_host(hosts[0], "catalogue", "export")))
@@ -176,6 +208,11 @@ def write_archive(release: str) -> None:
         write_film(content / "dubbed.mkv", 8)
         write_film(content / "removed.mkv", 6)
         run_command("ffmpeg", "-v", "error", "-f", "lavfi", "-i", "sine=d=8", "-b:a", "32k", content / "dubbed.ac3")
+        if release in RELEASES_WITH_UPLOADS:
+            write_film(content / "uploaded.mkv", 30)
+            write_film(content / "trashed.mkv", 4)
+            (content / "image.png").write_bytes(POSTER)
+            shutil.copyfile(environment.directory / "secret", content / "secret")
         for kind in ("single", "fleet"):
             fill_deployment(environment, content / kind, release)
         with tarfile.open(get_archive_path(release), "w:xz") as archive:
