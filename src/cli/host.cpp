@@ -281,11 +281,12 @@ class Host {
   Storage storage_{loop_, convert_data_directory(get_system_disk(), directory_), config_.store};
   Cluster cluster_{loop_, rpc_, storage_, info_, directory_, make_cluster_options(config_)};
   LegacyCatalogue legacy_catalogue_{cluster_.get_film_catalogue()};
+  Rpc& film_rpc_ = cluster_.get_film_rpc();
   Membership& membership_ = cluster_.get_membership();
   Catalogue& catalogue_ = cluster_.get_catalogue();
   SegmentService& segments_ = cluster_.get_segments();
   std::unique_ptr<Swarm> swarm_ = make_swarm(loop_, storage_.get_quota(), directory_, config_.swarm);
-  FleetSourceManager source_manager_{{{loop_, rpc_, cluster_.get_host_directory(), catalogue_, config_.source,
+  FleetSourceManager source_manager_{{{loop_, film_rpc_, cluster_.get_host_directory(), catalogue_, config_.source,
                                        std::bind_front(&Cluster::is_fleet_known, &cluster_)},
                                       *swarm_,
                                       storage_.get_segment_store(),
@@ -300,7 +301,8 @@ class Host {
   Subscription fleet_changes_ =
       cluster_.get_host_directory().subscribe_hosts(std::bind_front(&Host::protect_host_addresses, this));
   Subscription etcd_changes_ = cluster_.get_etcd_addresses().subscribe([this] { protect_etcd_addresses(); });
-  Production production_{loop_, rpc_, membership_, catalogue_, segments_, source_manager_, directory_, config_.encoder};
+  Production production_{loop_,     film_rpc_,       membership_, catalogue_,
+                         segments_, source_manager_, directory_,  config_.encoder};
   HostHealth health_{loop_,
                      {std::bind_front(&WorkerLauncher::check_workers, &production_.get_launcher()),
                       std::bind_front(&Storage::check_disk, &storage_)},
@@ -312,8 +314,8 @@ class Host {
   Subscription disk_failures_ =
       storage_.get_segment_store().get_disk_monitor().subscribe_failures([this] { health_.report_failure(); });
   FilmIndexes& indexes_ = production_.get_indexes();
-  Coordination coordination_ = Coordination(loop_, rpc_, membership_, catalogue_, segments_, source_manager_, indexes_,
-                                            production_.get_jobs(), config_.coordination);
+  Coordination coordination_ = Coordination(loop_, film_rpc_, membership_, catalogue_, segments_, source_manager_,
+                                            indexes_, production_.get_jobs(), config_.coordination);
   SpareSpace spare_space_{loop_, rpc_, cluster_.get_host_directory(), storage_};
   FilmScanner scanner_{
       {rpc_, membership_, catalogue_, segments_, library_, std::bind_front(&Coordination::has_viewers, &coordination_)},

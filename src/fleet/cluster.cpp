@@ -2,6 +2,7 @@
 
 #include "catalogue/film_catalogue.hpp"
 #include "catalogue/replicated_revocations.hpp"
+#include "cluster/gated_rpc.hpp"
 #include "cluster/membership/etcd_membership.hpp"
 #include "cluster/membership/former_host_poller.hpp"
 #include "cluster/membership/host_placement.hpp"
@@ -86,6 +87,7 @@ struct Cluster::Parts {
   Parts(EventLoop& event_loop, Rpc& rpc, Storage& host_storage, const HostInfo& local_host, const StateFiles& files,
         const ClusterOptions& options, std::unique_ptr<Etcd> etcd_client)
       : loop(event_loop),
+        film_rpc(rpc, hosts_known),
         storage(host_storage),
         etcd(std::move(etcd_client)),
         etcd_addresses(loop, options.etcd),
@@ -98,6 +100,9 @@ struct Cluster::Parts {
       membership.emplace(loop, rpc, *etcd, hosts, files, options.lease_time_to_live, !catalogue.get_films().empty());
       former_host_poller.emplace(rpc, hosts, *membership);
       token_exchange.emplace(rpc, hosts, *etcd);
+    }
+    if (!etcd || hosts.get_hosts().size() > 1) {
+      hosts_known.set_value();
     }
     revocations.emplace(catalogue.get_context(), etcd ? &*membership : nullptr);
     if (etcd && hosts.get_fleet_size() == 1 &&
@@ -120,6 +125,7 @@ struct Cluster::Parts {
     if (!knows_fleet || membership->get_registration().is_connected()) {
       co_await hosts_read.get();
     }
+    hosts_known.set_value();
     const auto revocations_read = start_task(loop, revocations->get_map().follow_etcd());
     co_await follow_catalogue();
     co_await revocations_read.get();
@@ -127,6 +133,9 @@ struct Cluster::Parts {
   }
 
   EventLoop& loop;
+  /// Ready once `hosts` has been read from the snapshot or from etcd, or start() has stopped waiting for etcd.
+  Future<> hosts_known{loop};
+  GatedRpc film_rpc;
   Storage& storage;
   std::unique_ptr<Etcd> etcd;
   EtcdAddresses etcd_addresses;
@@ -169,6 +178,7 @@ Task<> Cluster::start() {
                          [this] { return parts_->etcd_addresses.follow_members(*parts_->etcd); });
   const Duration timeout = registration.is_connected() ? catch_up_timeout : 0s;
   co_await wait_at_most(parts_->loop, parts_->follow_fleet(), timeout, "serving_from_snapshots");
+  parts_->hosts_known.set_value();
   if (timeout == 0s || !registration.is_connected()) {
     co_await wait_at_most(parts_->loop, parts_->catalogue.copy_from_peers(), catch_up_timeout,
                           "serving_from_snapshots");
@@ -242,6 +252,8 @@ Task<> Cluster::leave() {
 }
 
 bool Cluster::is_fleet_known() const { return parts_->catalogue.is_fleet_id_established(); }
+
+Rpc& Cluster::get_film_rpc() { return parts_->film_rpc; }
 
 Membership& Cluster::get_membership() { return parts_->hosts; }
 

@@ -56,6 +56,9 @@ class Cluster {
   /// Returns whether this process has read the fleet's id from etcd, or runs alone and has started.
   bool is_fleet_known() const;
 
+  /// Returns the Rpc for work on films. Other hosts call this one from its registration on, when it would find neither
+  /// a film's torrent, nor its index, nor its copies. So these methods wait until the directory has the fleet's hosts.
+  Rpc& get_film_rpc();
   Membership& get_membership();
   HostDirectory& get_host_directory();
   EtcdAddresses& get_etcd_addresses();

@@ -166,6 +166,9 @@ FleetSourceManager::Session& FleetSourceManager::open_session(const FilmId& film
     session.source = source;
     session.prefetcher.emplace(context_, source, on_change);
     session.source_subscription = source->subscribe_status(on_change);
+    if (torrent.metainfo.empty()) {
+      context_.loop.spawn(replace_magnet_link(film, source));
+    }
   }
   request_update(film);
   return session;
@@ -310,6 +313,21 @@ void FleetSourceManager::handle_film_change(const FilmId& film) {
   while (const auto entry = sources_.extract(film)) {
     if (const std::shared_ptr<LibrarySource> source = entry.mapped().lock()) {
       source->fail({ErrorCode::not_found, fmt::format("film {} was removed", film)});
+    }
+  }
+}
+
+Task<> FleetSourceManager::replace_magnet_link(FilmId film, std::weak_ptr<LibrarySource> source) {
+  const auto lacks_metainfo = [&source] {
+    const std::shared_ptr<LibrarySource> open_source = source.lock();
+    return open_source && open_source->get_torrent().metainfo.empty();
+  };
+  ExponentialBackoff backoff(250ms, 8s);
+  for (co_await backoff.wait(context_.loop); lacks_metainfo(); co_await backoff.wait(context_.loop)) {
+    try {
+      co_await update_torrent(film);
+    } catch (const Error& error) {
+      log_debug("torrent_not_reloaded", {{"film", film}, {"reason", error.what()}});
     }
   }
 }

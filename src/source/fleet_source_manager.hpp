@@ -91,6 +91,9 @@ class FleetSourceManager final : public FilmSourceManager {
   Task<> start_download(FilmId film);
   DownloadQueue::Progress measure_download(const FilmId& film) const;
   void handle_film_change(const FilmId& film);
+  /// Reloads the torrent until `source` has metainfo or is closed. The catalogue returns a magnet link while no host
+  /// supplies the torrent, and reports no change when one does again. Without metainfo, the library cannot be read.
+  Task<> replace_magnet_link(FilmId film, std::weak_ptr<LibrarySource> source);
   Task<> update_torrent(FilmId film);
 
   LibraryContext library_context_;

@@ -27,6 +27,9 @@ class FakeEtcd::Client : public Etcd {
   Client(FakeEtcd& server, EventLoop& loop) : server_(server), loop_(loop) {}
 
   Task<Page> read_range(KeyRange range, std::size_t limit) override {
+    if (server_.read_delays_.contains(&loop_)) {
+      co_await loop_.sleep_for(server_.read_delays_.at(&loop_));
+    }
     co_await transmit_message();
     check_request(!server_.are_keys_forbidden_, "user name is empty");
     Page page{.revision = server_.revision_};

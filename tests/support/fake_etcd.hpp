@@ -24,6 +24,10 @@ class FakeEtcd {
   void bump_revision(std::int64_t amount);
   /// Like `etcdctl del --prefix`.
   void delete_prefix(const std::string& prefix);
+  /// Revokes the lease of `key` although it is being renewed, as a former leader of etcd 3.4 does after a pause.
+  void revoke_key_lease(const std::string& key) { revoke_lease(entries_.at(key).lease); }
+  /// Adds `delay` to each read of a range by the client on `client_loop`.
+  void set_read_delay(const EventLoop& client_loop, Duration delay) { read_delays_[&client_loop] = delay; }
   /// A full etcd refuses only writes.
   void set_full(bool is_full) { is_full_ = is_full; }
   /// Like `etcdctl auth enable` for clients without a user: reads and writes fail, but leases are still renewed.
@@ -63,6 +67,7 @@ class FakeEtcd {
   bool are_keys_forbidden_ = false;
   std::set<const EventLoop*> cut_off_clients_;
   std::map<const EventLoop*, std::int64_t> watch_drop_counts_;
+  std::map<const EventLoop*, Duration> read_delays_;
   /// Increases when all connections break.
   std::int64_t outage_count_ = 0;
   std::int64_t revision_ = 1;

@@ -79,8 +79,8 @@ CoordinatedFleet::Host::Host(CoordinatedFleet& fleet, TestFleet::Host& base)
       queue({loop, sources, *fleet.indexes_, base.segments, launcher}, workers.encoder_pool, workers.remux_pool,
             get_model_cost),
       jobs(*base.rpc, base.catalogue, base.segments, swarm, *fleet.indexes_, queue, launcher.get_profile()),
-      coordination(loop, *base.rpc, base.membership, base.catalogue, base.segments, swarm, *fleet.indexes_, jobs,
-                   fleet.options) {}
+      coordination(loop, base.cluster.get_film_rpc(), base.membership, base.catalogue, base.segments, swarm,
+                   *fleet.indexes_, jobs, fleet.options) {}
 
 CoordinatedFleet::CoordinatedFleet(std::uint64_t seed)
     : cluster(seed), indexes_(std::make_unique<ModelIndexes>(*this)) {}
@@ -104,11 +104,13 @@ void CoordinatedFleet::start_hosts(int count, const std::vector<std::string>& fi
   advance_time(2s);
 }
 
-void CoordinatedFleet::start_host(int number) {
+TestFleet::Host& CoordinatedFleet::create_host(int number) {
   TestFleet::Host& base = cluster.hosts.try_emplace(number, cluster, number, disk_, true).first->second;
   hosts_.try_emplace(number, *this, base);
-  cluster.run_task(number, base.cluster.start());
+  return base;
 }
+
+void CoordinatedFleet::start_host(int number) { cluster.run_task(number, create_host(number).cluster.start()); }
 
 void CoordinatedFleet::kill_host(int number) {
   hosts_.erase(number);

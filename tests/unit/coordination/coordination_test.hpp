@@ -39,6 +39,8 @@ class CoordinatedFleet : public SwarmWorld {
 
   /// Also adds `films` to the catalogue.
   void start_hosts(int count, const std::vector<std::string>& films = {"film"});
+  /// Constructs a host whose Cluster has yet to be started.
+  TestFleet::Host& create_host(int number);
   void start_host(int number);
   void kill_host(int number);
   void drain_host(int number);

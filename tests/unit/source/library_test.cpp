@@ -406,6 +406,50 @@ TEST_F(LibraryTest, FailedReadIsRetriedSoonAlthoughTheFilmsChecksHaveBackedOff) 
   EXPECT_TRUE(read_film(ranking[0], film, 3s));
 }
 
+TEST_F(LibraryTest, SurveyThatMissesTheHoldersOfAnOpenFilmIsRepeatedWithoutBackoff) {
+  start_hosts(4);
+  const FilmId film = make_torrent(film_size);
+  const std::vector<int> ranking = rank_hosts(film);
+  get_host(ranking[0]).file_system_bytes = 0;
+  time.advance(2s);
+  ASSERT_TRUE(wait_for_state(add_film(film), kept));
+  torrents.at(film).bytes_per_second = 0;
+  const HostCopies copies = get_host(ranking[0]).manager.get_library().open_film(film)->copies;
+  bool is_failing = true;
+  for (const int holder : {ranking[1], ranking[2]}) {
+    get_host(holder).rpc->register_method(describe_copy_method, [&, holder](const CopyQuery&, const RpcContext&) {
+      if (is_failing) {
+        throw Error(ErrorCode::timeout, "injected failure");
+      }
+      return copies.at(get_host_id(holder));
+    });
+  }
+  const auto source = get_host(ranking[0]).manager.open_source(film, torrents.at(film).description);
+  restart_host(ranking[3]);
+  time.advance(5min);
+  ASSERT_FALSE(read_film(ranking[0], film, 200ms));
+  is_failing = false;
+  EXPECT_TRUE(read_film(ranking[0], film, 3s));
+}
+
+TEST_F(LibraryTest, SourceThatWasOpenedWithTheFallbackMagnetLinkReadsTheLibrary) {
+  start_hosts(4);
+  const FilmId film = add_film(film_size);
+  ASSERT_TRUE(wait_for_state(film, kept));
+  torrents.at(film).bytes_per_second = 0;
+  time.advance(1min);
+  Host& owner = get_host(rank_hosts(film).front());
+  const TorrentDescription fallback{.magnet = "magnet:?xt=urn:btih:" + film.value};
+  const TorrentDescription stored = std::exchange(torrents.at(film).description, fallback);
+  const std::shared_ptr<FilmSource> source = owner.manager.open_source(film, fallback);
+  time.advance(3s);
+  ASSERT_TRUE(owner.swarm.is_joined(film));
+
+  torrents.at(film).description = stored;
+  EXPECT_TRUE(time.advance_until([&] { return source->get_status().stored.contains({0, film_size}); }, 10s));
+  EXPECT_FALSE(owner.swarm.is_joined(film));
+}
+
 TEST_F(LibraryTest, PartlyStoredFilmIsReadWithoutASwarmAndNothingIsCopied) {
   start_hosts(12);
   const FilmId film = make_torrent(film_size);
