@@ -17,6 +17,8 @@ constexpr auto snapshot_name = "hosts";
 constexpr Duration initial_retry_delay = 500ms;
 constexpr Duration maximum_retry_delay = 2s;
 constexpr Duration departure_check_interval = 1s;
+/// With the delay of the relays, it suffices for the first live host to see its deletion and register again.
+constexpr Duration min_departure_grace_period = 1s;
 /// A large fleet changes often and has a large snapshot, so it is saved less often.
 constexpr Duration save_interval_per_host = 10ms;
 constexpr Duration peak_save_interval = 1h;
@@ -51,6 +53,7 @@ EtcdMembership::EtcdMembership(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirect
       etcd_(etcd),
       hosts_(hosts),
       files_(std::move(files)),
+      time_to_live_(time_to_live),
       registration_(loop, etcd, hosts, time_to_live, [this] { return roster_.write_local_state(); }),
       roster_({loop, rpc, hosts, &etcd, files_}),
       relay_(loop, rpc, etcd, host_topic),
@@ -156,13 +159,18 @@ Task<bool> EtcdMembership::discover_relays() {
 
 void EtcdMembership::apply_batch(const ChangeBatch& batch) {
   has_applied_batch_ = true;
+  const auto registrations = read_entries(batch.entries);
   if (batch.is_reset) {
     const auto known_hosts = std::views::keys(hosts_.get_hosts());
-    departed_hosts_.insert(known_hosts.begin(), known_hosts.end());
+    std::set<HostId> unlisted_hosts(known_hosts.begin(), known_hosts.end());
+    for (const HostDirectory::Registration& registration : registrations) {
+      unlisted_hosts.erase(registration.info.id);
+    }
+    std::ranges::for_each(unlisted_hosts, std::bind_front(&EtcdMembership::record_departure, this));
     roster_.request_full_reconciliation();
   }
-  const auto registrations = read_entries(batch.entries);
-  if (departed_hosts_.erase(hosts_.get_local_host().id) > 0) {
+  if (departed_hosts_.contains(hosts_.get_local_host().id)) {
+    cancel_departure(hosts_.get_local_host().id);
     loop_.spawn(registration_.write_state());
   }
   const bool is_same_epoch = std::exchange(epoch_, batch.cursor.epoch) == batch.cursor.epoch;
@@ -179,18 +187,29 @@ std::vector<HostDirectory::Registration> EtcdMembership::read_entries(const std:
     if (const auto info = parse_etcd_value<HostInfo>(entry)) {
       registrations.emplace_back(*info, entry.revision);
       roster_.handle_registration(*info);
-      departed_hosts_.erase(host);
+      cancel_departure(host);
     } else if (hosts_.get_hosts().contains(host)) {
-      departed_hosts_.insert(host);
+      record_departure(host);
     }
   }
   return registrations;
 }
 
+void EtcdMembership::record_departure(const HostId& host) {
+  departed_hosts_.try_emplace(host, loop_.now() + min_departure_grace_period + 2 * get_batch_interval(hosts_));
+}
+
+void EtcdMembership::cancel_departure(const HostId& host) {
+  if (const auto departure = departed_hosts_.extract(host); departure && loop_.now() < departure.mapped()) {
+    revocation_end_time_ = loop_.now() + time_to_live_;
+  }
+}
+
 void EtcdMembership::update_directory(const std::vector<HostDirectory::Registration>& registrations,
                                       bool is_absence_certain) {
   std::set<HostId> removed_hosts;
-  for (const HostId& host : std::exchange(departed_hosts_, {})) {
+  TimePoint next_check_time = loop_.now() + departure_check_interval;
+  for (const auto& [host, grace_end_time] : std::exchange(departed_hosts_, {})) {
     HostInfo info = hosts_.get_hosts().at(host);
     // The roster does not know yet of a host that has returned without etcd, whose incarnation is negative.
     const HostState state =
@@ -199,15 +218,22 @@ void EtcdMembership::update_directory(const std::vector<HostDirectory::Registrat
       // Its registration has come from a snapshot of etcd or of this disk.
       hosts_.update_hosts({{info, hosts_.get_incarnation(host)}}, {});
     }
-    (is_absence_certain || info.is_draining || state == HostState::lost ? removed_hosts : departed_hosts_).insert(host);
+    // The upper bound keeps a host that loses its lease repeatedly from retaining dead ones.
+    const bool is_overdue =
+        is_starting_ || loop_.now() >= std::clamp(revocation_end_time_, grace_end_time, grace_end_time + time_to_live_);
+    if ((is_absence_certain && is_overdue) || info.is_draining || state == HostState::lost) {
+      removed_hosts.insert(host);
+    } else {
+      departed_hosts_.emplace(host, grace_end_time);
+      next_check_time = grace_end_time > loop_.now() ? std::min(next_check_time, grace_end_time) : next_check_time;
+    }
   }
   hosts_.update_hosts(registrations, removed_hosts);
   std::erase_if(former_hosts_, [this](const HostId& host) { return hosts_.get_hosts().contains(host); });
   std::ranges::for_each(removed_hosts, std::bind_front(&EtcdMembership::record_former_host, this));
   std::ranges::for_each(removed_hosts, std::bind_front(&HostRoster::request_reconciliation, &roster_));
   if (!departed_hosts_.empty()) {
-    departure_timer_ = loop_.schedule(loop_.now() + departure_check_interval,
-                                      [this] { update_directory({}, registration_.is_stable()); });
+    departure_timer_ = loop_.schedule(next_check_time, [this] { update_directory({}, registration_.is_stable()); });
   }
   if (!registrations.empty() || !removed_hosts.empty()) {
     request_save();

@@ -11,6 +11,10 @@ namespace playhead {
 ///
 /// A missing registration counts only after etcd has been working for a whole lease, so an etcd that returns from an
 /// outage, with or without its data, removes no live host.
+///
+/// A working etcd can revoke the leases of live hosts too: a leader that resumes after a pause does so for hundreds at
+/// once (journal/failure-domains.md). So a missing registration counts only after a grace period, and if any host
+/// registers again within that, none counts for a lease.
 class EtcdMembership {
  public:
   /// `has_stored_films` tells a disk that has lost its snapshot of the hosts from a new one.
@@ -29,7 +33,7 @@ class EtcdMembership {
   /// Adds a host to the directory until etcd has worked for a lease without its registration.
   void add_unregistered_host(const HostDirectory::Registration& host) {
     update_directory({host}, false);
-    departed_hosts_.insert(host.info.id);
+    departed_hosts_.emplace(host.info.id, TimePoint::min());
     update_directory({}, false);
   }
   /// Starts to rewrite from memory the files of the hosts and the roster, if they are missing, unreadable or
@@ -44,6 +48,9 @@ class EtcdMembership {
   /// Returns the registrations among `entries`, and updates `departed_hosts_`.
   std::vector<HostDirectory::Registration> read_entries(const std::vector<EtcdEntry>& entries);
   void update_directory(const std::vector<HostDirectory::Registration>& registrations, bool is_absence_certain);
+  void record_departure(const HostId& host);
+  /// Removes `host` from `departed_hosts_`, because it has a registration.
+  void cancel_departure(const HostId& host);
   void record_former_host(const HostId& host);
   void request_save();
   void save_changed_fleet_size();
@@ -55,6 +62,7 @@ class EtcdMembership {
   Etcd& etcd_;
   HostDirectory& hosts_;
   StateFiles files_;
+  Duration time_to_live_;
   HostRegistration registration_;
   HostRoster roster_;
   ChangeRelay relay_;
@@ -62,8 +70,10 @@ class EtcdMembership {
   std::string epoch_;
   bool is_starting_ = true;
   bool has_applied_batch_ = false;
-  /// Hosts in the directory that have no registration.
-  std::set<HostId> departed_hosts_;
+  /// Hosts in the directory that have no registration, each with the end of its grace period.
+  std::map<HostId, TimePoint> departed_hosts_;
+  /// Until this time, missing registrations may be those of live hosts whose leases etcd has revoked.
+  TimePoint revocation_end_time_ = TimePoint::min();
   Subscription departure_timer_;
   std::vector<HostId> former_hosts_;
   Subscription former_hosts_timer_;

@@ -216,6 +216,32 @@ TEST_F(MembershipTest, NobodyIsDroppedWhenEtcdReturnsWithExpiredLeases) {
   }
 }
 
+TEST_F(MembershipTest, NobodyIsDroppedWhenEtcdRevokesTheLeasesOfLiveHosts) {
+  start_hosts(12);
+  time.advance(20s);
+  // Host 11 needs several seconds to register again.
+  time.set_paused(get_host(11).loop, true);
+  for (int number = 11; number >= 6; --number) {
+    etcd.revoke_key_lease(get_host_key(get_host_id(number)));
+    ASSERT_FALSE(is_any_host_dropped(50ms));
+  }
+  ASSERT_FALSE(is_any_host_dropped(5s));
+  time.set_paused(get_host(11).loop, false);
+  EXPECT_FALSE(is_any_host_dropped(30s));
+}
+
+TEST_F(MembershipTest, DeadHostIsDroppedWhileEtcdKeepsRevokingTheLeaseOfALiveHost) {
+  start_hosts(4);
+  time.advance(20s);
+  kill_host(3);
+  etcd.revoke_key_lease(get_host_key(get_host_id(3)));
+  for (int round = 0; round < 4; ++round) {
+    etcd.revoke_key_lease(get_host_key(get_host_id(2)));
+    time.advance(3s);
+  }
+  EXPECT_THAT(get_host(0).membership.get_hosts(), testing::SizeIs(3));
+}
+
 TEST_F(MembershipTest, OnlyDeadHostsAreDroppedWhenEtcdReturnsEmpty) {
   start_hosts(5);
   time.advance(20s);
