@@ -21,9 +21,13 @@ constexpr int max_pool_size = 7;
 /// A swarm that its viewers need at most this fraction of is no reason to refuse one of them.
 constexpr double spare_swarm_utilization = 0.5;
 
-/// A wait or a stall, with what only the time of its end shows.
+/// The part of a wait or a stall in which the player requested one rendition, with what only the end of the whole
+/// shows.
 struct Interruption {
+  /// Those of the whole, with the segment of this part.
   Json fields;
+  /// In seconds from the start of the whole.
+  Interval<double> offsets_s;
   bool was_saved = false;
   /// The host to which the segment's run was given, or else the film's owner.
   std::optional<int> planned_host;
@@ -52,6 +56,7 @@ class CauseAnalysis {
       : event_(interruption.fields),
         refusals_(refusals),
         context_(context),
+        offsets_s_(interruption.offsets_s),
         host_(interruption.planned_host),
         resembles_probe_(interruption.resembles_probe) {
     const SegmentKey key = event_.get_segment();
@@ -80,13 +85,11 @@ class CauseAnalysis {
     }
   }
 
-  std::map<std::string, double> sum_causes_s() const {
-    std::map<std::string, double> causes_s;
-    const auto sample_count = std::lround((period_.end - period_.begin) / sample_interval_s);
-    for (std::int64_t index = 0; index < sample_count; ++index) {
+  void add_causes(std::map<std::string, double>& causes_s) const {
+    const auto end_index = std::lround(offsets_s_.end / sample_interval_s);
+    for (auto index = std::lround(offsets_s_.begin / sample_interval_s); index < end_index; ++index) {
       causes_s[find_cause(period_.begin + (static_cast<double>(index) + 0.5) * sample_interval_s)] += sample_interval_s;
     }
-    return causes_s;
   }
 
  private:
@@ -149,6 +152,7 @@ class CauseAnalysis {
   Interval<double> period_{event_.get<double>("start_time"), event_.time};
   std::optional<IntervalSet<std::int64_t>> download_ms_ =
       event_.fields.value("download_ms", std::optional<IntervalSet<std::int64_t>>());
+  Interval<double> offsets_s_;
   std::optional<int> host_;
   bool resembles_probe_;
   /// From this time on, the segment only had to be saved and sent.
@@ -187,11 +191,7 @@ class ProgressCheck : public Observer {
       cancelled_requests_[event.get("viewer_id")] = {event.get<double>("sent_time"), event.get<SegmentIndex>("index")};
     } else if ((event.name == "wait" || event.name == "stall") &&
                event.time - event.get<double>("start_time") > max_starved_s) {
-      const std::optional<int> run_host = jobs_.find_run_host(event.get_segment());
-      const std::optional<int> owner = context.faults.find_owner(event.get_film());
-      interruptions_.push_back({event.fields, context.once_saved.contains(event.get_segment()),
-                                run_host ? run_host : owner, owner,
-                                has_spare_source(context.films.at(event.get_film())), resembles_probe(event)});
+      interruptions_.push_back(split_interruption(event, context));
     }
   }
 
@@ -200,10 +200,13 @@ class ProgressCheck : public Observer {
     for (Wait& wait : context.waits) {
       waits[{wait.viewer_id, wait.start_time}] = &wait;
     }
-    for (const Interruption& interruption : interruptions_) {
-      const Event event(interruption.fields);
+    for (const std::vector<Interruption>& parts : interruptions_) {
+      const Event event(parts.back().fields);
       const std::string viewer_id = event.get("viewer_id");
-      const auto causes_s = CauseAnalysis(interruption, jobs_, refusals_[viewer_id], context).sum_causes_s();
+      std::map<std::string, double> causes_s;
+      for (const Interruption& part : parts) {
+        CauseAnalysis(part, jobs_, refusals_[viewer_id], context).add_causes(causes_s);
+      }
       if (causes_s.contains("starved") && causes_s.at("starved") > max_starved_s) {
         Json evidence = event.fields;
         evidence["causes_s"] = causes_s;
@@ -218,6 +221,23 @@ class ProgressCheck : public Observer {
   }
 
  private:
+  std::vector<Interruption> split_interruption(const Event& event, const CheckContext& context) {
+    Json segments = event.fields.value("earlier_segments", Json::array());
+    segments.push_back({{"until_s", event.time - event.get<double>("start_time")}});
+    const std::optional<int> owner = context.faults.find_owner(event.get_film());
+    std::vector<Interruption> parts;
+    for (const Json& segment : segments) {
+      Json fields = event.fields;
+      fields.update(segment);
+      const SegmentKey key = Event(fields).get_segment();
+      const std::optional<int> run_host = jobs_.find_run_host(key);
+      const Interval<double> offsets_s{parts.empty() ? 0 : parts.back().offsets_s.end, segment.at("until_s")};
+      parts.push_back({std::move(fields), offsets_s, context.once_saved.contains(key), run_host ? run_host : owner,
+                       owner, has_spare_source(context.films.at(event.get_film())), resembles_probe(event)});
+    }
+    return parts;
+  }
+
   bool resembles_probe(const Event& wait) const {
     const auto request = cancelled_requests_.find(wait.get("viewer_id"));
     return wait.fields.value("kind", "") == "switch" && stock_viewer_ids_.contains(wait.get("viewer_id")) &&
@@ -242,7 +262,7 @@ class ProgressCheck : public Observer {
   std::set<std::string> stock_viewer_ids_;
   /// The time at which each viewer sent its latest cancelled request for playback, and that request's index.
   std::map<std::string, std::pair<double, SegmentIndex>> cancelled_requests_;
-  std::vector<Interruption> interruptions_;
+  std::vector<std::vector<Interruption>> interruptions_;
 };
 
 }  // namespace

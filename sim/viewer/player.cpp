@@ -246,7 +246,15 @@ void Player::observe_awaited_segment() {
 void Player::observe_download(Interruption& interruption) {
   const SegmentIndex index = get_buffer_end();
   const SegmentIndex first_index = find_first_needed_segment(index);
-  interruption.fields.update({{"rendition", get_fetched_rendition()}, {"first_index", first_index}, {"index", index}});
+  Json& fields = interruption.fields;
+  if (fields.contains("rendition") && fields.at("rendition") != get_fetched_rendition().value) {
+    const Json earlier = {{"rendition", fields.at("rendition")},
+                          {"first_index", fields.at("first_index")},
+                          {"index", fields.at("index")},
+                          {"until_s", get_unix_time_s() - fields.at("start_time").get<double>()}};
+    fields["earlier_segments"].push_back(earlier);
+  }
+  fields.update({{"rendition", get_fetched_rendition()}, {"first_index", first_index}, {"index", index}});
   interruption.download.start_sampling(context_.make_download_probe(spec_.film_index, {first_index, index + 1}));
 }
 

@@ -72,6 +72,17 @@ TEST_F(ProgressTest, AllowsTheDelayOfAStockSwitchOnlyIfItLooksLikeAProbe) {
   EXPECT_EQ(count_starved(), 1);
 }
 
+TEST_F(ProgressTest, JudgesEachMomentByTheRenditionThatWasRequestedThen) {
+  add_long_wait({{"rendition", "source"},
+                 {"earlier_segments",
+                  Json::array({{{"rendition", "360p"}, {"first_index", 48}, {"index", 48}, {"until_s", 4}}})}});
+  add_job({10, 14}, 50, 2, {{"rendition", "source"}});
+  add_job({14.1, 15}, 50, 0.5, {{"rendition", "source"}, {"host_index", 2}});
+  EXPECT_EQ(count_starved(), 1);
+  add_job({10.1, 13.9}, 48, 2);
+  EXPECT_EQ(count_starved(), 0);
+}
+
 TEST_F(ProgressTest, ReportsAStall) {
   add_event(15, "stall", {{"start_time", 10}, {"index", 50}, {"is_presaved", false}, {"is_switching", false}});
   EXPECT_EQ(count_starved(), 1);
