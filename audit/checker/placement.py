@@ -12,7 +12,8 @@ from audit.checker.idle import check_idle_runs, is_idle_job_ended, list_idle_run
 from audit.checker.throttling import THROTTLING_REPORT_DELAY_S, list_moves_for_waits
 from audit.records import Json, SegmentKey, get_segment_key, is_transcode
 
-VIEWER_CAUSES = ("open", "statement", "close", "expiry")
+# A new owner logs "takeover" for the playheads that the previous one had. It needs a fault or a changed statement.
+VIEWER_CAUSES = ("open", "statement", "close", "expiry", "takeover")
 MAX_ALTERNATIONS_PER_MINUTE = 6
 # Playback is steady from this long after the start of a quiet phase.
 SETTLING_TIME_S = 5

@@ -21,6 +21,8 @@ constexpr double idle_encoder_s = 10;
 constexpr double max_job_interval_s = 90;
 /// A job is late after 1 s at the earliest. The owner logs a dispatch a moment after it has made it.
 constexpr double min_hedge_delay_s = 0.9;
+/// From a host's recovery until every edge has sent it the playheads of its films.
+constexpr double takeover_delay_s = 10;
 /// From a save until the owner knows of it.
 constexpr double save_report_delay_s = 1;
 
@@ -236,7 +238,7 @@ class PlacementCheck : public Observer {
     }
     const bool has_viewer_cause =
         throttlings_.attribute_change(event, causes_.has_waiting_viewer(event.get_track()), plan_delay_s) ||
-        attribute_hedge(event) || has_logged_viewer_cause(event) || is_part_of_dispatch(event) ||
+        attribute_hedge(event) || has_logged_viewer_cause(event, context) || is_part_of_dispatch(event) ||
         (event.get("cause") == "statement" &&
          (causes_.attribute_to_silence(event, plan_delay_s) || causes_.attribute_to_delayed_switch(event)));
     if (!has_viewer_cause && has_fault_cause(event, context)) {
@@ -274,13 +276,15 @@ class PlacementCheck : public Observer {
     return dispatch != dispatch_times_.end() && change.time - dispatch->second <= plan_delay_s;
   }
 
-  bool has_logged_viewer_cause(const Event& change) const {
+  bool has_logged_viewer_cause(const Event& change, const CheckContext& context) const {
     const std::string cause = change.get("cause");
     if (cause == "close" && causes_.has_late_close(change.get_film(), change.fields.value("viewer", ""), change.time)) {
       return true;
     }
+    // P4 allows any change while statements change.
+    const bool is_takeover = cause == "takeover" && context.faults.has_changed_owner(change.get_film());
     return cause == "expiry" ? causes_.has_expiry(change.get_film(), change.time)
-                             : (cause == "open" || cause == "statement" || cause == "close") &&
+                             : (cause == "open" || cause == "statement" || cause == "close" || is_takeover) &&
                                    causes_.has_changed_statement(change.get_track(), change.time, plan_delay_s);
   }
 
@@ -288,6 +292,10 @@ class PlacementCheck : public Observer {
   /// and lets its lease expire.
   bool has_fault_cause(const Event& change, const CheckContext& context) const {
     if (is_film_touched(change.get_film(), change.time, context)) {
+      return true;
+    }
+    if (change.get("cause") == "takeover" &&
+        context.faults.has_recovered_from_setup(change.get_host(), {change.time, takeover_delay_s})) {
       return true;
     }
     if (change.get("cause") == "operator") {

@@ -80,6 +80,7 @@ void PlayheadForwarder::handle_film_change(const FilmId& film) {
   if (previous_profile && previous_profile != forwarded.profile) {
     forwarded.playheads.clear();
     forwarded.pending = {};
+    forwarded.planning_session.clear();
   }
 }
 
@@ -110,6 +111,7 @@ Task<> PlayheadForwarder::send_batch(FilmId film) {
   PlayheadBatch batch = std::exchange(forwarded.pending, {});
   batch.edge = local_host_;
   batch.token = forwarded.token;
+  batch.is_takeover = !forwarded.planning_session.empty() && forwarded.planning_session != forwarded.session;
   const bool is_renewal = now >= forwarded.renew_at;
   if (is_renewal) {
     batch.playheads = forwarded.playheads;
@@ -138,6 +140,7 @@ Task<> PlayheadForwarder::send_batch(FilmId film) {
     std::ranges::copy(batch.closed, std::back_inserter(forwarded.pending.closed));
     co_return;
   }
+  forwarded.planning_session = forwarded.playheads.empty() ? "" : acknowledgement.session;
   co_await loop_.sleep_for(acknowledgement.routing.batch_delay);
 }
 

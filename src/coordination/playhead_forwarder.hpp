@@ -29,6 +29,8 @@ class PlayheadForwarder {
     TimePoint renew_at;
     /// The owner's session that acknowledged the last batch.
     std::string session;
+    /// The one that last applied a batch, or an empty string.
+    std::string planning_session;
     OwnerToken token;
   };
 

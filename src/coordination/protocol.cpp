@@ -31,7 +31,7 @@ RpcMessage RpcCodec<PlayheadBatches>::encode(const PlayheadBatches& batches, Tim
       playheads.push_back({viewer, now - playhead.stated_at, tie_statement(playhead.statement), playhead.member,
                            playhead.was_established, playhead.sequence_increase});
     }
-    body.push_back(Json::array({tie_batch(batch), std::move(playheads), batch.token}));
+    body.push_back(Json::array({tie_batch(batch), std::move(playheads), batch.token, batch.is_takeover}));
   }
   return {.body = std::move(body)};
 }
@@ -42,6 +42,7 @@ PlayheadBatches RpcCodec<PlayheadBatches>::decode(const RpcMessage& message, Tim
     PlayheadBatch& batch = batches.emplace_back();
     unpack_array(fields.at(0), tie_batch(batch));
     fields.at(2).get_to(batch.token);
+    batch.is_takeover = fields.size() > 3 && fields.at(3).get<bool>();
     for (const Json& entry : fields.at(1)) {
       Playhead& playhead = batch.playheads[entry.at(0).get<ViewerKey>()];
       playhead.stated_at = now - entry.at(1).get<Duration>();

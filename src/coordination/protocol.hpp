@@ -67,6 +67,8 @@ struct PlayheadBatch {
   std::vector<ViewerKey> closed;
   /// That of the last acknowledgement, or an empty one.
   OwnerToken token;
+  /// Whether another session than that of `token` applied the edge's last batch, and so has planned for `playheads`.
+  bool is_takeover = false;
 };
 using PlayheadBatches = std::vector<PlayheadBatch>;
 

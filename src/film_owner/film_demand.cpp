@@ -173,7 +173,8 @@ void FilmDemand::renew_playhead(const PlayheadBatch& batch, const ViewerKey& vie
     lease.newest = {playhead, batch.edge, now};
   }
   if (const std::vector<RenditionId> changed = playheads_.apply_statement(viewer, playhead, now); !changed.empty()) {
-    record_cause(changed, {is_new ? "open" : "statement", viewer});
+    const char* const arrival_cause = batch.is_takeover ? "takeover" : "open";
+    record_cause(changed, {is_new ? arrival_cause : "statement", viewer});
     Json fields = playhead.statement;
     fields.update({{"film", film_.record->id}, {"viewer", viewer}});
     log_debug("playhead_changed", fields);

@@ -7,7 +7,7 @@ namespace playhead {
 
 /// Why the placement changes.
 struct PlacementCause {
-  /// "open", "statement", "close", "expiry", "fault", "operator" or "idle".
+  /// "open", "statement", "close", "expiry", "takeover", "fault", "operator" or "idle".
   std::string name;
   std::optional<ViewerKey> viewer;
   std::string detail;

@@ -1,5 +1,6 @@
 #include "coordination/protocol.hpp"
 #include "coordination_test.hpp"
+#include "core/metrics.hpp"
 #include "planner/statement_routing.hpp"
 
 namespace playhead {
@@ -373,6 +374,41 @@ TEST_F(FleetTest, ReturningHostGetsItsFilmBackWithoutAnEncoderRestart) {
   EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
   EXPECT_THAT(encoders.list_starts(returned_at), IsEmpty());
   EXPECT_THAT(list_swarm_hosts(), ElementsAre(owner));
+}
+
+TEST_F(FleetTest, NewHostTakesNoFilmUntilItKnowsTheOtherHosts) {
+  start_playback();
+  kill_host(owner);
+  advance_time(20s);
+  std::filesystem::remove_all(cluster.get_data_directory(owner));
+  TestFleet::Host& new_host = create_host(owner);
+  cluster.etcd.set_read_delay(new_host.loop, 300ms);
+  new_host.loop.spawn(new_host.cluster.start());
+  ASSERT_TRUE(cluster.time.advance_until(
+      [&] { return get_host(owner).coordination.describe_host().at("films").size() == 1; }, 20s));
+  EXPECT_THAT(new_host.membership.get_hosts(), SizeIs(cluster.hosts.size()));
+  advance_time(60s);
+  EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
+}
+
+TEST_F(FleetTest, RunsOfAFilmThatIsHandedBackAreLoggedWithTheCauseTakeover) {
+  const auto count_created_runs = [](const std::string& cause) {
+    return get_counter("playhead_placement_changes_total", "", {{"action", "created"}, {"cause", cause}}).Value();
+  };
+  const double initial_takeover_count = count_created_runs("takeover");
+  start_playback();
+  EXPECT_EQ(count_created_runs("takeover"), initial_takeover_count);
+  const double open_count = count_created_runs("open");
+  for (const char* slow_resource : {"cpu", ""}) {
+    const double takeover_count = count_created_runs("takeover");
+    cluster.get_host(owner).cluster.set_slow_resource(slow_resource);
+    advance_time(20s);
+    EXPECT_GT(count_created_runs("takeover"), takeover_count);
+  }
+  EXPECT_EQ(count_created_runs("open"), open_count);
+  open_viewing(edge, 6500, "360p");
+  advance_time(2s);
+  EXPECT_EQ(count_created_runs("open"), open_count + 1);
 }
 
 TEST_F(FleetTest, OwnerThatRestartsUnnoticedSupersedesItsOldEpoch) {
