@@ -20,6 +20,9 @@ namespace {
 constexpr int nice_increment = 5;
 /// `playhead reference` exits with this program's code, so it is that of the other commands.
 constexpr int bad_arguments_exit_code = 2;
+/// The free memory at the top of its heap that a worker keeps. An encoder's holds the frames of a 2160p decoder.
+constexpr int default_trim_threshold = 64 << 20;
+constexpr int encoder_trim_threshold = 768 << 20;
 
 struct Arguments {
   BackendOptions backend;
@@ -33,11 +36,13 @@ struct Arguments {
 };
 
 /// Makes the allocator reuse a segment's buffers for the next one. By default it returns them to the kernel, and their
-/// page faults take half of a remux job's time.
-void retain_freed_memory() {
+/// page faults take half of a remux job's time and a tenth of a transcode's. With one arena, a new thread can reuse
+/// what another has freed.
+void retain_freed_memory(int trim_threshold) {
   // NOLINTBEGIN(concurrency-mt-unsafe): no other thread exists yet.
   ::mallopt(M_MMAP_THRESHOLD, 32 << 20);
-  ::mallopt(M_TRIM_THRESHOLD, 64 << 20);
+  ::mallopt(M_TRIM_THRESHOLD, trim_threshold);
+  ::mallopt(M_ARENA_MAX, 1);
   // NOLINTEND(concurrency-mt-unsafe)
 }
 
@@ -79,9 +84,8 @@ CLI::App* add_sandboxed_command(CLI::App& app, const std::string& name, const st
   command->add_option("--identity", arguments.expected_identity, "The protocol and profile that the host expects")
       ->required();
   return command->callback([&arguments, name, serve] {
-    if (name == "remux") {
-      retain_freed_memory();
-    } else {
+    retain_freed_memory(name == "encode" ? encoder_trim_threshold : default_trim_threshold);
+    if (name != "remux") {
       std::ignore = ::nice(nice_increment);
     }
     run_sandboxed(arguments, serve);
