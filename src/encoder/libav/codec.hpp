@@ -11,6 +11,11 @@ namespace playhead {
 Frame allocate_video_frame(int width, int height);
 Frame make_black_frame();
 
+template <typename Sample>
+Sample* get_row(const AVFrame& frame, int plane, int row) {
+  return reinterpret_cast<Sample*>(frame.data[plane] + std::ptrdiff_t{row} * frame.linesize[plane]);
+}
+
 /// Both return a context that is not open yet. `codec` replaces that of `stream`.
 CodecContext allocate_decoder(const AVStream& stream, std::optional<AVCodecID> codec = std::nullopt);
 CodecContext allocate_encoder(const char* name);

@@ -10,7 +10,7 @@ namespace playhead {
 /// `sample_aspect_ratio`, gets black bars.
 class FrameConverter {
  public:
-  /// The futures are deferred: tone mapping runs on the thread that gets the frame.
+  /// The futures are deferred: tone mapping and reduce_depth() run on the thread that gets the frame.
   FrameConverter(int width, int height, Orientation orientation, std::function<void(std::future<Frame>)> on_output);
 
   void convert_frame(const AVFrame& frame) { filter_.filter_frame(frame, describe_filters(frame)); }

@@ -9,6 +9,7 @@ extern "C" {
 }
 
 #include "core/error.hpp"
+#include "encoder/libav/codec.hpp"
 
 namespace playhead {
 namespace {
@@ -42,10 +43,6 @@ Frame allocate_image(AVPixelFormat format, int width, int height) {
   return image;
 }
 
-std::uint8_t* get_row(const AVFrame& frame, int plane, int y) {
-  return frame.data[plane] + std::ptrdiff_t{y} * frame.linesize[plane];
-}
-
 Frame expand_palette(const AVSubtitleRect& rectangle) {
   std::array<std::uint32_t, AVPALETTE_COUNT> colors{};
   std::memcpy(colors.data(), rectangle.data[1], std::clamp(rectangle.nb_colors * 4, 0, AVPALETTE_SIZE));
@@ -55,7 +52,7 @@ Frame expand_palette(const AVSubtitleRect& rectangle) {
   for (int plane = 0; plane <= alpha_plane; ++plane) {
     for (int y = 0; y < rectangle.h; ++y) {
       const std::uint8_t* indexes = rectangle.data[0] + std::ptrdiff_t{y} * rectangle.linesize[0];
-      std::transform(indexes, indexes + rectangle.w, get_row(*image, plane, y),
+      std::transform(indexes, indexes + rectangle.w, get_row<std::uint8_t>(*image, plane, y),
                      [&](std::uint8_t index) { return palette[index][plane]; });
     }
   }
@@ -83,8 +80,9 @@ int round_to_even(double value, int minimum, int maximum) {
 
 /// Returns the mean alpha of the `size` by `size` pixels that the sample at `x` and `y` of a plane covers.
 int get_mean_alpha(const AVFrame& image, int x, int y, int size) {
-  const std::uint8_t* top = get_row(image, alpha_plane, y * size) + std::ptrdiff_t{x} * size;
-  const std::uint8_t* bottom = get_row(image, alpha_plane, y * size + size - 1) + std::ptrdiff_t{x} * size;
+  const std::uint8_t* top = get_row<std::uint8_t>(image, alpha_plane, y * size) + std::ptrdiff_t{x} * size;
+  const std::uint8_t* bottom =
+      get_row<std::uint8_t>(image, alpha_plane, y * size + size - 1) + std::ptrdiff_t{x} * size;
   return (top[0] + top[size - 1] + bottom[0] + bottom[size - 1] + 2) / 4;
 }
 
@@ -115,8 +113,8 @@ void SubtitleOverlay::draw_cues(AVFrame& frame, std::int64_t time_ms) const {
     for (int plane = 0; plane < alpha_plane; ++plane) {
       const int size = plane == 0 ? 1 : 2;
       for (int y = 0; y < cue.image->height / size; ++y) {
-        const std::uint8_t* source = get_row(*cue.image, plane, y);
-        std::uint8_t* target = get_row(frame, plane, cue.y / size + y) + cue.x / size;
+        const std::uint8_t* source = get_row<std::uint8_t>(*cue.image, plane, y);
+        std::uint8_t* target = get_row<std::uint8_t>(frame, plane, cue.y / size + y) + cue.x / size;
         for (int x = 0; x < cue.image->width / size; ++x) {
           const int background = (target[x] * (opaque - get_mean_alpha(*cue.image, x, y, size)) + opaque / 2) / opaque;
           target[x] = static_cast<std::uint8_t>(std::min(background + source[x], opaque));

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <numeric>
 #include <vector>
 
 #include "encoder/libav/codec.hpp"
+#include "encoder/libav/simd.hpp"
 
 namespace playhead {
 namespace {
@@ -70,39 +72,78 @@ Color tone_map_color(const Color& codes, TransferFunction decode) {
   return {16 + 219 * yuv[0], 128 + 224 * yuv[1], 128 + 224 * yuv[2]};
 }
 
-/// tone_map_color() on a regular grid.
+/// tone_map_color() on a regular grid, arranged so that one vector holds the eight corners of a cell.
 class ColorTable {
  public:
+  /// The position of a chroma sample in the grid, which its four luma samples share.
+  struct Chroma {
+    std::size_t offset;
+    Int16x8 weights;
+  };
+
   explicit ColorTable(TransferFunction decode) {
+    std::vector<Color> nodes;
     for (unsigned index = 0; index < axis_size * axis_size * axis_size; ++index) {
       const std::array position{index % axis_size, index / axis_size % axis_size, index / axis_size / axis_size};
-      const Color color =
-          tone_map_color(transform_components(position, [](unsigned value) { return 1.0 * value * step; }), decode);
-      for (std::size_t plane = 0; plane < planes_.size(); ++plane) {
-        planes_[plane].push_back(static_cast<std::uint16_t>(std::lround(color[plane] * value_scale)));
+      nodes.push_back(
+          tone_map_color(transform_components(position, [](unsigned value) { return 1.0 * value * step; }), decode));
+    }
+    for (std::size_t plane = 0; plane < planes_.size(); ++plane) {
+      for (unsigned index = 0; index + axis_size * (axis_size + 1) < nodes.size(); ++index) {
+        for (const unsigned corner : {0U, axis_size, axis_size * axis_size, axis_size * (axis_size + 1)}) {
+          planes_[plane].push_back(
+              static_cast<std::int16_t>(std::lround(nodes[index + corner][plane] * value_scale) - value_bias));
+        }
       }
     }
   }
 
-  std::uint8_t interpolate_component(int plane, unsigned y, unsigned u, unsigned v) const {
-    const auto blend = [](unsigned low, unsigned high, unsigned code) {
-      return low * (step - code % step) + high * (code % step);
-    };
-    const auto blend_y = [&](const std::uint16_t* entry) { return blend(entry[0], entry[1], y); };
-    const auto blend_yu = [&](const std::uint16_t* entry) {
-      return blend(blend_y(entry), blend_y(entry + axis_size), u);
-    };
-    const std::uint16_t* entry = &planes_[plane][(v / step * axis_size + u / step) * axis_size + y / step];
-    constexpr unsigned divisor = step * step * step * value_scale;
-    return (blend(blend_yu(entry), blend_yu(entry + axis_size * axis_size), v) + divisor / 2) / divisor;
+  static Chroma locate_chroma(unsigned u, unsigned v) {
+    const Int16x8 u_weights = get_weights(u);
+    const Int16x8 v_weights = get_weights(v);
+    return {std::size_t{get_cell(v) * axis_size + get_cell(u)} * axis_size * chroma_corner_count,
+            __builtin_shufflevector(u_weights, u_weights, 0, 4, 0, 4, 0, 4, 0, 4) *
+                __builtin_shufflevector(v_weights, v_weights, 0, 0, 4, 4, 0, 0, 4, 4)};
+  }
+
+  /// Returns the partial sums of the trilinear interpolation, for round_components().
+  Int32x4 interpolate_component(int plane, unsigned y, const Chroma& chroma) const {
+    return multiply_add(load_vector(&planes_[plane][chroma.offset + get_cell(y) * chroma_corner_count]),
+                        chroma.weights * get_weights(y));
+  }
+
+  static Int32x4 round_components(const std::array<Int32x4, int32_lane_count>& partial_sums) {
+    constexpr int weight_sum = step * step * step;
+    constexpr int divisor = weight_sum * value_scale;
+    return (sum_lanes(partial_sums) + (weight_sum * value_bias + divisor / 2)) >> std::countr_zero(unsigned{divisor});
   }
 
  private:
   static constexpr unsigned step = 16;
-  static constexpr unsigned axis_size = 1024 / step + 1;
-  static constexpr unsigned value_scale = 256;
+  static constexpr unsigned code_count = 1024;
+  static constexpr unsigned axis_size = code_count / step + 1;
+  static constexpr std::size_t chroma_corner_count = 4;
+  static constexpr int value_scale = 256;
+  /// Makes the values fit signed lanes.
+  static constexpr int value_bias = 1 << 15;
 
-  std::array<std::vector<std::uint16_t>, 3> planes_;
+  static unsigned get_cell(unsigned code) { return code % code_count / step; }
+
+  /// Returns the weight of the lower node in the first four lanes, and that of the upper node in the others.
+  static Int16x8 get_weights(unsigned code) {
+    static constexpr auto weights = [] {
+      std::array<std::array<std::int16_t, int16_lane_count>, step> result{};
+      for (unsigned fraction = 0; fraction < step; ++fraction) {
+        for (std::size_t lane = 0; lane < int16_lane_count; ++lane) {
+          result[fraction][lane] = static_cast<std::int16_t>(lane < chroma_corner_count ? step - fraction : fraction);
+        }
+      }
+      return result;
+    }();
+    return load_vector(weights[code % step].data());
+  }
+
+  std::array<std::vector<std::int16_t>, 3> planes_;
 };
 
 template <TransferFunction Decode>
@@ -111,23 +152,32 @@ const ColorTable& get_color_table() {
   return table;
 }
 
-template <typename Sample>
-Sample* get_row(const AVFrame& frame, int plane, int row) {
-  return reinterpret_cast<Sample*>(frame.data[plane] + row * frame.linesize[plane]);
-}
-
-void tone_map_row(const ColorTable& table, const AVFrame& input, const AVFrame& output, int row) {
-  constexpr unsigned code_mask = 1023;
-  const auto* y = get_row<std::uint16_t>(input, 0, row);
-  const auto* u = get_row<std::uint16_t>(input, 1, row / 2);
-  const auto* v = get_row<std::uint16_t>(input, 2, row / 2);
+/// Maps row `chroma_row` of the chroma planes and its two rows of luma. A chroma sample uses its upper left luma
+/// sample.
+void tone_map_rows(const ColorTable& table, const AVFrame& input, const AVFrame& output, int chroma_row) {
+  const auto* upper_y = get_row<std::uint16_t>(input, 0, 2 * chroma_row);
+  const auto* lower_y = get_row<std::uint16_t>(input, 0, 2 * chroma_row + 1);
+  const auto* u = get_row<std::uint16_t>(input, 1, chroma_row);
+  const auto* v = get_row<std::uint16_t>(input, 2, chroma_row);
+  auto* output_upper_y = get_row<std::uint8_t>(output, 0, 2 * chroma_row);
+  auto* output_lower_y = get_row<std::uint8_t>(output, 0, 2 * chroma_row + 1);
+  auto* output_u = get_row<std::uint8_t>(output, 1, chroma_row);
+  auto* output_v = get_row<std::uint8_t>(output, 2, chroma_row);
   const int width = input.width;
-  for (int plane = 0; plane < (row % 2 == 0 ? 3 : 1); ++plane) {
-    const int subsampling = plane == 0 ? 1 : 2;
-    auto* sample = get_row<std::uint8_t>(output, plane, row / subsampling);
-    for (int x = 0; x < width; x += subsampling) {
-      *sample++ = table.interpolate_component(plane, y[x] & code_mask, u[x / 2] & code_mask, v[x / 2] & code_mask);
-    }
+  for (int x = 0; x < width; x += 2) {
+    const ColorTable::Chroma chroma = ColorTable::locate_chroma(u[x / 2], v[x / 2]);
+    const auto interpolate = [&](int plane, unsigned y) { return table.interpolate_component(plane, y, chroma); };
+    const Int32x4 mapped_luma =
+        ColorTable::round_components({interpolate(0, upper_y[x]), interpolate(0, upper_y[x + 1]),
+                                      interpolate(0, lower_y[x]), interpolate(0, lower_y[x + 1])});
+    const Int32x4 mapped_chroma =
+        ColorTable::round_components({interpolate(1, upper_y[x]), interpolate(2, upper_y[x])});
+    output_upper_y[x] = static_cast<std::uint8_t>(mapped_luma[0]);
+    output_upper_y[x + 1] = static_cast<std::uint8_t>(mapped_luma[1]);
+    output_lower_y[x] = static_cast<std::uint8_t>(mapped_luma[2]);
+    output_lower_y[x + 1] = static_cast<std::uint8_t>(mapped_luma[3]);
+    output_u[x / 2] = static_cast<std::uint8_t>(mapped_chroma[0]);
+    output_v[x / 2] = static_cast<std::uint8_t>(mapped_chroma[1]);
   }
 }
 
@@ -137,8 +187,8 @@ Frame tone_map_frame(const AVFrame& frame) {
   const ColorTable& table =
       frame.color_trc == AVCOL_TRC_SMPTE2084 ? get_color_table<decode_pq>() : get_color_table<decode_hlg>();
   Frame output = allocate_video_frame(frame.width, frame.height);
-  for (int row = 0; row < frame.height; ++row) {
-    tone_map_row(table, frame, *output, row);
+  for (int chroma_row = 0; chroma_row < frame.height / 2; ++chroma_row) {
+    tone_map_rows(table, frame, *output, chroma_row);
   }
   return output;
 }

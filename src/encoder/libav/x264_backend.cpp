@@ -255,9 +255,20 @@ Bytes encode_sample_segment() {
   return Bytes(encoder.finish_pass().bytes);
 }
 
+/// libswscale takes twice as long with AVX2's gathers on recent AMD processors, for the same result. libavutil also
+/// chooses among floating-point transforms by this flag, which is no part of the profile.
+void avoid_gather_instructions() {
+#ifdef __x86_64__
+  av_force_cpu_flags(av_get_cpu_flags() | AV_CPU_FLAG_SLOW_GATHER);
+#endif
+}
+
 class X264Backend final : public Backend {
  public:
-  X264Backend() { disable_libav_log(); }
+  X264Backend() {
+    disable_libav_log();
+    avoid_gather_instructions();
+  }
 
   ProfileId get_profile() const override {
     // Floating-point audio decoders round differently with these x86 extensions.
