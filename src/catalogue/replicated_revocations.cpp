@@ -21,6 +21,8 @@ constexpr Duration delivery_timeout = 1800ms;
 /// How long the reply to a revocation that etcd has stored waits for a copy on a peer.
 constexpr Duration published_delivery_timeout = 500ms;
 constexpr Duration publication_timeout = 2s;
+/// How long the reply then waits for this host's disk. A save that takes longer still completes.
+constexpr Duration save_timeout = 5s;
 
 /// Returns the lowest key that has not expired.
 std::string get_first_live_key() {
@@ -168,7 +170,7 @@ Task<bool> ReplicatedRevocations::add_revocation(Revocation revocation) {
   // Also after a publication, because etcd and this host may both fail before a watch has delivered it.
   const bool is_delivered = co_await deliver_to_peers({{revocation}, is_published});
   try {
-    co_await saved.get();
+    co_await saved.get(loop_.now() + save_timeout);
   } catch (const std::exception&) {
     if (!is_published) {
       throw;

@@ -541,6 +541,13 @@ def test_host_whose_writes_hang_opens_the_original_of_a_film_whose_torrent_it_la
         assert "file_url" in host.call_api("POST", "/v1/viewings", json={"film_id": film_id, "original": True})
 
 
+def test_host_whose_writes_hang_answers_a_revocation(environment):
+    host, other = environment.start_cluster(2).hosts
+    with inject_fault(host, "fsync", HANG):
+        host.call_api("POST", "/v1/revocations", json={"member": "ada"})
+        wait_until(lambda: other.call_api("GET", "/v1/revocations")["revocations"], "the other host to have it")
+
+
 def test_kept_film_moves_to_a_new_profile_without_vobsub_files_that_gave_it_no_track(environment, tmp_path):
     cluster = environment.start_cluster(2, CONFIG)
     host = cluster.hosts[0]
