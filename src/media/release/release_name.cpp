@@ -105,6 +105,16 @@ std::optional<EpisodeNumber> parse_episode_number(std::string_view name) {
   return number;
 }
 
+/// Returns whether what looks like an episode number is a part of a film's title, which a bare year follows, as in
+/// "12 Angry Men 1957" and "The Godfather Part 2 1974".
+bool is_numbered_film(const std::string& title) {
+  static const std::regex year_pattern(R"(.* (19|20)\d\d( \D*)?)");
+  static const std::regex episode_pattern(R"((\bep?|#|第| -) ?\d|\bepisode ?\d+( \d{4}| .* \d{4} ))",
+                                          std::regex::icase);
+  return std::regex_match(title, year_pattern) && !std::regex_search(title, episode_pattern) &&
+         !std::regex_search(title, season_episode_pattern) && !std::regex_search(title, date_pattern);
+}
+
 }  // namespace
 
 std::optional<EpisodeNumber> find_episode_number(std::string_view name) {
@@ -123,7 +133,8 @@ std::string clean_release_name(std::string_view name) {
   static const std::regex spaces_pattern(" +");
   const std::string words = separate_words(name);
   std::string title = remove_technical_terms(words);
-  if (const bool is_release_name = title != words || words != name; is_release_name && !find_episode_number(name)) {
+  if (const bool is_release_name = title != words || words != name;
+      is_release_name && (!find_episode_number(name) || is_numbered_film(title))) {
     title = std::regex_replace(title, year_pattern, "$1 ($2)");
   }
   static const std::regex disc_year_pattern(R"( ((?:19|20)\d\d)( \(?(cd|dis[ck]) ?\d\d?\)?)$)", std::regex::icase);

@@ -26,6 +26,25 @@ TEST(ReleaseNameTest, TechnicalTermsAreRemoved) {
   }
 }
 
+TEST(ReleaseNameTest, ANumberBeforeTheYearIsPartOfAFilmsTitle) {
+  for (const auto& [name, title] : {std::pair("12.Angry.Men.1957.Criterion.1080p.BluRay-GRP", "12 Angry Men (1957)"),
+                                    {"300.2006.720p", "300 (2006)"},
+                                    {"The.Film.Part.2.1974.REMASTERED.1080p", "The Film Part 2 (1974)"},
+                                    {"Wars.Episode.3.The.Revenge.2005.1080p", "Wars Episode 3 The Revenge (2005)"},
+                                    {"Show.Episode.3.The.1985.Incident.720p", "Show Episode 3 The 1985 Incident"},
+                                    {"Show.Episode.3.2024.720p", "Show Episode 3 2024"},
+                                    {"Show.2005.Episode.3.720p", "Show 2005 Episode 3"},
+                                    {"12.Monkeys.2015.Part.3.720p", "12 Monkeys 2015 Part 3"},
+                                    {"24.2001.02.720p", "24 2001 02"},
+                                    {"Show.E03.2024.720p", "Show E03 2024"},
+                                    {"Show.S01E03.Part.2.2024.720p", "Show S01E03 Part 2 2024"},
+                                    {"Show - 03 2024 720p", "Show - 03 2024"},
+                                    {"60.Minutes.2024.03.15.720p", "60 Minutes 2024-03-15"},
+                                    {"300.2006.XviD-cd2", "300 (2006) cd2"}}) {
+    EXPECT_EQ(clean_release_name(name), title);
+  }
+}
+
 TEST(ReleaseNameTest, EpisodeNumbersAreFound) {
   for (const char* name : {"24.S03E02.720p", "Show 3x02 Title"}) {
     EXPECT_EQ(find_episode_number(name), (EpisodeNumber{3, 2})) << name;
