@@ -11,9 +11,16 @@ namespace {
 
 Json read_nfo_file(const std::string& path) {
   try {
-    Json patch = parse_nfo(read_file(path));
+    const std::string content = read_file(path);
+    Json patch = parse_nfo(content);
     if (patch.empty()) {
       throw Error(ErrorCode::bad_request, "it has no metadata and no link to IMDb, TMDB or TheTVDB");
+    }
+    if (const std::string title = extract_nfo_title(patch); !title.empty()) {
+      patch["title"] = title;
+    }
+    if (is_movie_nfo(content)) {
+      patch.update({{"series", nullptr}, {"season", nullptr}, {"episode", nullptr}});
     }
     return patch;
   } catch (const Error& error) {
@@ -24,10 +31,6 @@ Json read_nfo_file(const std::string& path) {
 /// An empty value removes the member.
 Json make_patch(const ApiCommand& command) {
   Json patch = command.has_argument("--nfo") ? read_nfo_file(command.get_argument("--nfo")) : Json::object();
-  const std::string nfo_title = extract_nfo_title(patch);
-  if (!nfo_title.empty()) {
-    patch["title"] = nfo_title;
-  }
   for (const std::string name : {"title", "year", "synopsis", "series", "season", "episode"}) {
     if (const std::string option = "--" + name; command.has_argument(option)) {
       const bool is_number = name == "year" || name == "season" || name == "episode";

@@ -126,16 +126,45 @@ std::optional<std::string> find_disc_name(const fs::path& path, bool is_only_fil
   return is_only_film && is_disc_name(directory_name) ? std::optional(directory_name) : std::nullopt;
 }
 
-/// `title` is the cleaned stem of `path`. `is_sequence` says that the directory's videos have consecutive numbers.
-LocalName name_film(const fs::path& path, const std::string& title, bool is_only_film, bool is_sequence) {
+/// Reads `title`, the cleaned stem of `path`, if it repeats its series in the directory of a season.
+std::optional<NumberedTitle> parse_title_in_season(const fs::path& path, const std::string& title) {
+  return find_season(path.parent_path()) && !parse_title_metadata(title).season
+             ? parse_title_after_series(title, clean_name(find_home_directory(path).filename()))
+             : std::nullopt;
+}
+
+/// Returns whether the number of `title` begins with the season of its directory, as 201 does in "Season 2".
+bool has_season_prefix(const fs::path& path, const std::string& title) {
+  const auto after_series = parse_title_in_season(path, title);
+  const auto numbered = after_series ? after_series : parse_numbered_title(title);
+  return numbered && numbered->is_bare && numbered->episode % 100 != 0 &&
+         numbered->episode / 100 == find_season(path.parent_path());
+}
+
+/// What the names of all films of a directory have in common.
+struct Siblings {
+  bool is_only_film = false;
+  /// They have consecutive numbers.
+  bool is_sequence = false;
+  bool have_season_prefix = false;
+};
+
+/// `title` is the cleaned stem of `path`.
+LocalName name_film(const fs::path& path, const std::string& title, Siblings siblings) {
+  const auto [is_only_film, is_sequence, have_season_prefix] = siblings;
   LocalName result{path.stem(), true, find_home_directory(path)};
   const std::string home_name = result.home_directory.filename();
   const std::optional<int> season = find_season(path.parent_path());
   const FilmMetadata own = parse_title_metadata(title);
   const std::string home_title = clean_name(home_name);
-  const auto after_series = season && !own.season ? parse_title_after_series(title, home_title) : std::nullopt;
+  const auto after_series = parse_title_in_season(path, title);
   std::optional<NumberedTitle> numbered = after_series ? after_series : parse_numbered_title(title);
-  if (own.is_episode() && !after_series) {
+  const bool is_title_of_directory = is_only_film && result.home_directory == path.parent_path() && !own.season &&
+                                     home_title == fmt::format("{} ({})", title, parse_title_metadata(home_title).year);
+  if (is_title_of_directory) {
+    result.name = home_name;
+    result.is_episode = false;
+  } else if (own.is_episode() && !after_series) {
     if (const std::optional<std::string> qualified = qualify_series(title, home_title)) {
       result.name = *qualified + find_id_tags(result.name);
     }
@@ -144,6 +173,7 @@ LocalName name_film(const fs::path& path, const std::string& title, bool is_only
   } else if (numbered && !home_name.empty() &&
              (season || !numbered->is_film_title(is_sequence, own.year != 0) || find_season_after_series(home_title))) {
     numbered->season = numbered->season ? numbered->season : season;
+    numbered->episode = have_season_prefix ? numbered->episode % 100 : numbered->episode;
     result.name = format_episode(home_title, *numbered);
   } else {
     result.is_episode = false;
@@ -171,11 +201,13 @@ std::vector<LocalName> name_local_films(const ReleaseFiles& films) {
   std::vector<std::string> titles;
   std::set<int> leading_numbers;
   std::size_t numbered_count = 0;
+  bool have_season_prefix = true;
   for (const ReleaseFile& film : films) {
     if (const auto numbered = parse_numbered_title(titles.emplace_back(clean_name(film.path.stem())))) {
       leading_numbers.insert(numbered->episode);
       ++numbered_count;
     }
+    have_season_prefix = have_season_prefix && has_season_prefix(film.path, titles.back());
   }
   const bool is_sequence = numbered_count == films.size() && std::ranges::any_of(leading_numbers, [&](int number) {
                              return leading_numbers.contains(number + 1);
@@ -183,7 +215,7 @@ std::vector<LocalName> name_local_films(const ReleaseFiles& films) {
   std::vector<LocalName> names;
   names.reserve(films.size());
   for (std::size_t index = 0; index < films.size(); ++index) {
-    names.push_back(name_film(films[index].path, titles[index], films.size() == 1, is_sequence));
+    names.push_back(name_film(films[index].path, titles[index], {films.size() == 1, is_sequence, have_season_prefix}));
   }
   return names;
 }

@@ -195,6 +195,11 @@ Json parse_nfo(std::string_view content) {
   return patch;
 }
 
+bool is_movie_nfo(std::string_view content) {
+  const Document document = parse_document(content);
+  return document && boost::iequals(convert_text(xmlDocGetRootElement(document.get())->name), "movie");
+}
+
 std::string extract_nfo_title(Json& patch) {
   std::string title = patch.value("title", "");
   patch.erase("title");

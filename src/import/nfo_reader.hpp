@@ -14,6 +14,9 @@ inline constexpr std::int64_t maximum_nfo_size = 1 << 20;
 /// entity.
 Json parse_nfo(std::string_view content);
 
+/// Returns whether the root element of `content` is <movie>. Throws like parse_nfo().
+bool is_movie_nfo(std::string_view content);
+
 /// Returns the title that the merged results of parse_nfo() give to a film, in the form of clean_release_name(), or an
 /// empty string. It removes "title" from `patch`.
 std::string extract_nfo_title(Json& patch);

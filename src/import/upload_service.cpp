@@ -44,6 +44,10 @@ std::vector<std::string> describe_upload(const NewUpload& upload, const std::map
       Json patch = parse_nfo(content);
       Json title = patch.contains("title") ? Json{{"title", patch.at("title")}} : Json::object();
       patch.erase("title");
+      if (!metadata.season && is_movie_nfo(content)) {
+        // The number in a name such as "Apollo - 13" is no episode's.
+        patch.update({{"series", nullptr}, {"episode", nullptr}});
+      }
       members = metadata = apply_metadata_patch(metadata, patch);
       members.update(title);
     } catch (const Error& error) {

@@ -354,6 +354,35 @@ def test_local_files_complete_a_torrent_without_a_swarm(host, synthetic_film, tm
     assert add_paths(host, directory)["Renamed.mkv"]["outcome"] == "present"
 
 
+def test_episodes_of_equal_size_complete_a_pack_whose_files_share_pieces(host, video, tmp_path):
+    files = {f"Show.S01E0{number}.mkv": vary_film(video, number) for number in (1, 2, 3)}
+    directory = write_tree(tmp_path / "Show.S01", files)
+    host.post_torrent(write_torrent(directory, piece_size=1 << 16))
+
+    result = run_on_host(host, "add", directory)
+
+    assert "0 added" in result.stderr and "film of its own" not in result.stderr and result.returncode == 0
+    stored = [read_film_files(host, film["film_id"]) for film in list_films(host).values()]
+    assert stored == [{name: content} for name, content in files.items()]
+
+
+def test_the_nfo_file_of_a_movie_overrides_an_episode_number_without_a_season(host, video, tmp_path):
+    names = ["Apollo - 13", "Show S01E02", "Catch - 22"]
+    files = {f"{name}.mkv": vary_film(video, number) for number, name in enumerate(names)}
+    files |= {f"{name}.nfo": b"<movie><title>Title</title><year>1995</year></movie>" for name in names[:2]}
+    directory = write_tree(tmp_path / "files", files)
+    film_ids = [add_paths(host, directory)[f"{name}.mkv"]["film_id"] for name in names]
+    get_output(run_on_host(host, "edit", film_ids[2], "--nfo", directory / "Apollo - 13.nfo"))
+
+    films = [host.call_api("GET", f"/v1/films/{film_id}") for film_id in film_ids]
+
+    assert [(film["title"], film.get("series"), film.get("episode")) for film in films] == [
+        ("Title (1995)", None, None),
+        ("Show S01E02 Title", "Show", 2),
+        ("Title (1995)", None, None),
+    ]
+
+
 def test_a_file_that_cannot_be_verified_against_a_torrent_becomes_a_film_of_its_own(host, video, tmp_path):
     directory = write_tree(tmp_path / "Release", {"A.txt": b"a", "Film.mkv": video, "z.txt": b"zz"})
     torrent_id = host.post_torrent(write_torrent(directory))

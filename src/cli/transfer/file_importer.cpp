@@ -142,11 +142,13 @@ class FileImporter {
     const Subscription lock = lock_digest(digest);
     const Json matches =
         client_.call_api({.target = fmt::format("/v1/uploads/matches?digest={}&size={}", digest, hashed.size)});
+    std::vector<std::string> failures;
     for (const std::string film_id : matches.at("film_ids")) {
-      if (std::optional<ImportedFilm> imported = complete_torrent_film(film, video, film_id)) {
+      if (std::optional<ImportedFilm> imported = complete_torrent_film(film, video, film_id, failures)) {
         return *std::move(imported);
       }
     }
+    std::ranges::for_each(failures, std::bind_front(&ProgressReporter::print_message, &reporter_));
     const Json& known_id = matches.at("uploaded_film_id");
     return known_id.is_null() ? create_film(film, video, hashed) : complete_film(film, known_id);
   }
@@ -162,12 +164,14 @@ class FileImporter {
     });
   }
 
-  /// Returns nullopt if the film has another video, or cannot be completed from the local files.
+  /// Returns nullopt if the film has another video, or cannot be completed from the local files. The cause of the
+  /// latter is appended to `failures`.
   std::optional<ImportedFilm> complete_torrent_film(const PlannedFilm& film, const LocalFile& video,
-                                                    const std::string& film_id) {
+                                                    const std::string& film_id, std::vector<std::string>& failures) {
     try {
       const TorrentPieces pieces({client_.send_request({.target = get_film_path(film_id) + "/torrent"}).body});
-      const Json file = fetch_files(film_id).at(0);
+      const Json files = fetch_files(film_id);
+      const Json& file = files.at(0);
       const int file_index = file.at("file_index");
       const auto [matching_bytes, has_mismatch] =
           video.compare_pieces(pieces, file_index, make_progress_callback("comparing", get_video(film)));
@@ -177,9 +181,9 @@ class FileImporter {
       // The pieces that the video shares with other files can only be compared with the library's bytes.
       const auto equals_library = [&](ByteRange range) { return is_stored_equally(film_id, file_index, video, range); };
       const std::vector<ByteRange> unverified = matching_bytes.find_gaps({0, video.get_size()});
-      const bool has_sent = !file.at("is_stored").get<bool>() && upload_film(film, film_id).sent_bytes > 0;
+      const bool has_sent = !file.at("is_stored").get<bool>() && upload_film(film, film_id, files).sent_bytes > 0;
       if (std::ranges::all_of(unverified, equals_library)) {
-        ImportedFilm imported = complete_film(film, film_id);
+        ImportedFilm imported = complete_film(film, film_id, files);
         imported.outcome = has_sent ? Outcome::completed : imported.outcome;
         return imported;
       }
@@ -189,8 +193,8 @@ class FileImporter {
       if (is_retryable(error.get_code())) {
         throw;
       }
-      reporter_.print_message(fmt::format("{} becomes a film of its own, because it cannot complete film {}: {}",
-                                          get_video(film).path.string(), film_id, error.what()));
+      failures.push_back(fmt::format("{} becomes a film of its own, because it cannot complete film {}: {}",
+                                     get_video(film).path.string(), film_id, error.what()));
     }
     return std::nullopt;
   }
@@ -210,8 +214,8 @@ class FileImporter {
     return client_.call_api({.target = get_film_path(film_id) + "/files"}).at("files");
   }
 
-  ImportedFilm complete_film(const PlannedFilm& film, const std::string& film_id) {
-    const UploadResult result = upload_film(film, film_id);
+  ImportedFilm complete_film(const PlannedFilm& film, const std::string& film_id, const Json& torrent_files = {}) {
+    const UploadResult result = upload_film(film, film_id, torrent_files);
     const Json files = film.files.size() > 1 ? fetch_files(film_id) : Json::array();
     for (const PlannedFile& planned : film.files | std::views::drop(1)) {
       const ReleaseFile& local = scanned_.files.at(planned.index);
@@ -287,20 +291,26 @@ class FileImporter {
     }
   }
 
-  UploadResult upload_film(const PlannedFilm& film, const std::string& film_id) {
-    return client_.upload_film(film_id, {std::bind_front(&FileImporter::find_local_file, this, std::cref(film))});
+  /// For the film of a torrent, `torrent_files` is the result of fetch_files(). Any other file is a neighbour, which
+  /// only shares a piece with those.
+  UploadResult upload_film(const PlannedFilm& film, const std::string& film_id, const Json& torrent_files = {}) {
+    const auto find_file = [&](const ReleaseFile& file) {
+      const auto has_index = [&](const Json& listed) { return listed.at("file_index") == file.index; };
+      return find_local_file(film, file, !torrent_files.is_null() && std::ranges::none_of(torrent_files, has_index));
+    };
+    return client_.upload_film(film_id, {find_file});
   }
 
   /// Returns the file of the same size that most likely is `file` of a torrent. Names may have changed since, so the
-  /// film's own files come first, and then those whose paths end most alike.
-  std::optional<fs::path> find_local_file(const PlannedFilm& film, const ReleaseFile& file) const {
+  /// film's own files come first unless `is_neighbour`, and then those whose paths end most alike.
+  std::optional<fs::path> find_local_file(const PlannedFilm& film, const ReleaseFile& file, bool is_neighbour) const {
     const auto get_rank = [&](const fs::path& path) {
       const auto count_common = [](const auto& left, const auto& right) {
         return std::ranges::mismatch(left, right).in1 - left.begin();
       };
       const bool is_own = std::ranges::any_of(
           film.files, [&](const PlannedFile& planned) { return scanned_.files.at(planned.index).path == path; });
-      return std::tuple(is_own,
+      return std::tuple(is_own && !is_neighbour,
                         count_common(std::views::reverse(path.native()), std::views::reverse(file.path.native())),
                         count_common(path.native(), get_video(film).path.native()));
     };

@@ -1,10 +1,12 @@
 #include "import/upload_plan.hpp"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace playhead {
 namespace {
 
+using testing::ElementsAre;
+using testing::Key;
 using Films = std::map<std::string, std::vector<std::string>>;
 
 /// Returns the paths of each film's files and .nfo files by its name, and those of the skipped files under "". A path
@@ -50,6 +52,20 @@ TEST(UploadPlanTest, ATitleMayLookLikeAnExtraOrAnEpisode) {
     EXPECT_EQ(files, std::vector{name + ".mkv"});
   }
   EXPECT_EQ(plan_paths({"/m/A.mkv", "/m/sample.mkv!", "/m/video.bin"}, Selection::named).size(), 3);
+}
+
+TEST(UploadPlanTest, ADirectoryThatAddsAYearToATitleMakesItAFilm) {
+  EXPECT_EQ(plan_paths({"/Wars - Episode 1 (1999)/Wars - Episode 1.mkv", "/Wars - Episode 1 (1999)/movie.nfo"}),
+            (Films{{"Wars - Episode 1 (1999)", {"Wars - Episode 1.mkv", "movie.nfo"}}}));
+  EXPECT_THAT(plan_paths({"/Film (1999)/CD1/Film.avi"}), ElementsAre(Key("Film (1999) CD1")));
+}
+
+TEST(UploadPlanTest, AThreeDigitNumberMayBeginWithItsSeason) {
+  const auto names =
+      plan_paths({"/A/Season 2/201 - One.mkv", "/A/Season 2/A 202.mkv", "/B/Season 1/99.mkv", "/B/Season 1/101.mkv",
+                  "/C/Season 2/301.mkv", "/D/Season 1/100.mkv", "/D/Season 1/101.mkv"});
+  EXPECT_THAT(names, ElementsAre(Key("A S02E01 One"), Key("A S02E02"), Key("B S01E101"), Key("B S01E99"),
+                                 Key("C S02E301"), Key("D S01E100"), Key("D S01E101")));
 }
 
 TEST(UploadPlanTest, ATitleWithAYearMayBeginLikeASeasonAndEpisode) {
