@@ -52,8 +52,13 @@ std::string describe_missing_copies(const LibraryContext& context, const Library
   if (std::ranges::any_of(std::views::values(film.copies), &HostCopy::is_disk_failing)) {
     return fmt::format("fewer than {} hosts have room for it on a working disk", copy_count);
   }
+  const auto is_reachable = context.make_reachability_filter();
+  const bool has_silent_host =
+      !std::ranges::all_of(film.targets, is_reachable) ||
+      !std::ranges::all_of(context.hosts.rank_with_held_hosts(film.id.value, copy_count), is_reachable);
   return describe_missing_hosts(context, film, copy_count)
-      .value_or(fmt::format("fewer than {} hosts have room for it in their libraries", copy_count));
+      .value_or(has_silent_host ? "a host that should have a copy does not answer"
+                                : fmt::format("fewer than {} hosts have room for it in their libraries", copy_count));
 }
 
 bool is_irreplaceable_part(const LibraryFilm& film, const FilmSummary& record, SourceState state) {

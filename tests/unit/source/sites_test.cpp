@@ -69,6 +69,21 @@ TEST_F(SiteLibraryTest, AHostListsTheHoldersWithoutWaitingForASilentOwner) {
   }
 }
 
+TEST_F(SiteLibraryTest, AFilmWithASilentHolderIsNotSaidToLackRoom) {
+  site_count = 3;
+  keep_films();
+  const FilmId& film = films.front();
+  const int owner = rank_hosts(film).front();
+  std::vector<int> holders = find_copies(list_chunk_keys(film).at(0));
+  std::erase(holders, owner);
+  set_isolated(holders.front(), true);
+  get_host(owner).hosts.report_failure(get_host_id(holders.front()));
+  time.advance(5s);
+  const auto statuses = time.run_task(get_host(owner).loop, get_host(owner).manager.get_library().get_statuses({film}));
+  EXPECT_EQ(statuses.at(film).state, SourceState::degraded);
+  EXPECT_EQ(statuses.at(film).reason, "a host that should have a copy does not answer");
+}
+
 TEST_F(SiteLibraryTest, AHostListsTheHoldersThatTheOwnerNamesOnceItHasAnswered) {
   keep_films();
   start_hosts(3 * host_count);
