@@ -18,7 +18,8 @@ from audit.client.operator import OperatorOptions
 from audit.client.stock_player import PLAYER_COMMANDS
 from audit.client.transport import Transport
 from audit.client.viewing import Fleet
-from audit.host.faults import ENVIRONMENT_FAULTS, MACHINE_WIDE_FAULTS, PROCESS_FAULTS
+from audit.host.disk import PrivateDisk
+from audit.host.faults import DISK_FAULTS, ENVIRONMENT_FAULTS, PROCESS_FAULTS, list_default_faults
 from audit.host.process import HostProcess
 from audit.host.supervisor import Supervisor, SupervisorOptions
 from audit.local import add_local_command
@@ -65,13 +66,16 @@ def run_client(arguments: argparse.Namespace) -> None:
 
 
 def run_host(arguments: argparse.Namespace) -> None:
+    if "power_loss" in (arguments.faults or []) and not arguments.disk_bytes:
+        sys.exit("the fault power_loss needs --disk-bytes")
+    disk = PrivateDisk(arguments.data_dir.parent, arguments.disk_bytes) if arguments.disk_bytes else None
     serve_options = ["--advertise", arguments.address, "--data-dir", str(arguments.data_dir)]
     serve_options += ["--encoder-budget", str(arguments.encoder_budget)]
     options = SupervisorOptions(
         idle_delay_s=arguments.idle_delay_s,
         site=arguments.site,
         encoder_budget=arguments.encoder_budget,
-        fault_kinds=arguments.faults,
+        fault_kinds=list_default_faults(bool(disk)) if arguments.faults is None else arguments.faults,
         mean_fault_interval_s=arguments.fault_interval_s,
         token=os.environ["PLAYHEAD_TOKEN"],
         seed=arguments.seed,
@@ -81,7 +85,7 @@ def run_host(arguments: argparse.Namespace) -> None:
     settings = [f"owner.idle_delay_s={arguments.idle_delay_s}", f"edge.max_streams_per_member={arguments.max_streams}"]
     settings += [] if arguments.site is None else [f"cluster.site=site-{arguments.site}"]
     command = arguments.command + serve_options + [f"--set={setting}" for setting in settings]
-    host = HostProcess(Recorder(arguments.output_dir), command, arguments.address, arguments.data_dir)
+    host = HostProcess(Recorder(arguments.output_dir), command, arguments.address, arguments.data_dir, disk)
     stop = threading.Event()
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
     Supervisor(host, options).run_phases(parse_phases(arguments.phases, arguments.start_time), stop)
@@ -149,7 +153,6 @@ def make_parser() -> argparse.ArgumentParser:
     )
     client.add_argument("--uploaded-film", type=Path, required=True, help="a short Matroska file")
 
-    fault_kinds = PROCESS_FAULTS + ENVIRONMENT_FAULTS
     host = commands.add_parser("host", parents=[run], help="run and record one host, and inject faults")
     host.set_defaults(run_command=run_host)
     host.add_argument("--address", required=True, metavar="HOST:PORT")
@@ -160,9 +163,11 @@ def make_parser() -> argparse.ArgumentParser:
     host.add_argument(
         "--faults",
         nargs="*",
-        choices=fault_kinds,
-        default=[kind for kind in fault_kinds if kind not in MACHINE_WIDE_FAULTS],
-        help=f"the default omits {' and '.join(MACHINE_WIDE_FAULTS)}, which affect the whole machine",
+        choices=PROCESS_FAULTS + ENVIRONMENT_FAULTS,
+        help=f"the default omits clock_jump, and without --disk-bytes also {', '.join(DISK_FAULTS)}",
+    )
+    host.add_argument(
+        "--disk-bytes", type=int, help="create the parent of --data-dir as a file system of this size; needs root"
     )
     host.add_argument("--fault-interval-s", type=float, default=45)
     host.add_argument("--earlier-command", type=shlex.split, help="an earlier release's, which runs until the upgrade")

@@ -100,7 +100,12 @@ def record_run(arguments: argparse.Namespace, directory: Path, films: Path) -> N
                 etcd_url,
             ]
             options = ["--address", address, "--site", index % SITE_COUNT, *arguments.host_options]
-            options += ["--data-dir", directory / address / "data", "--output-dir", directory / address / "output"]
+            options += [
+                "--data-dir",
+                directory / address / "disk" / "data",
+                "--output-dir",
+                directory / address / "output",
+            ]
             if arguments.earlier_bin_dir:
                 earlier_command = shlex.join(map(str, [arguments.earlier_bin_dir / "playhead", *serve]))
                 options += ["--earlier-command", earlier_command, "--upgrade-offset", index / len(addresses)]

@@ -9,11 +9,13 @@ from typing import NamedTuple
 # restart: every host is killed and loses its source pieces, and the segments served so far are requested again.
 # sites: as active, while one site after another goes silent or loses power, with no other fault.
 # retire: as active, while the hosts of one site retire and return with empty disks, with no other fault.
-PHASE_NAMES = ("active", "faults", "quiet", "overload", "upgrade", "restart", "sites", "retire")
+# crashes: as active, with more seek storms, in each of which workers or a host are killed while segments are streamed.
+PHASE_NAMES = ("active", "faults", "quiet", "overload", "upgrade", "restart", "sites", "retire", "crashes")
 SITE_COUNT = 3
 # Above etcd's lease, and as long again for the site's return.
 SITE_OUTAGE_S = 20
 STORM_INTERVAL_S = 20
+CRASH_STORM_INTERVAL_S = 5
 FIRST_STORM_DELAY_S = 5
 # Counted from the start of the last upgraded host. The schedule must have no fault in this time.
 UPGRADE_RECOVERY_TIMEOUT_S = 30
@@ -25,7 +27,8 @@ class Phase(NamedTuple):
     end: float
 
     def list_storm_times(self) -> list[float]:
-        offsets = range(FIRST_STORM_DELAY_S, math.floor(self.end - self.start), STORM_INTERVAL_S)
+        interval_s = CRASH_STORM_INTERVAL_S if self.name == "crashes" else STORM_INTERVAL_S
+        offsets = range(FIRST_STORM_DELAY_S, math.floor(self.end - self.start), interval_s)
         return [self.start + offset for offset in offsets]
 
     def list_site_outages(self, seed: int) -> list[tuple[float, int, str]]:

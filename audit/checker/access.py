@@ -48,16 +48,24 @@ def list_member_requests(history: History) -> Iterator[tuple[Json, Json, list[Js
             yield request, credentials[viewer], revocations[viewer]
 
 
+def is_cut_off(partition: Json, revocation: Json, host: str) -> bool:
+    """A revocation that was accepted without etcd (202) is known on its own side of a partition, and only there."""
+    if revocation["status"] == 202 and "hosts" in partition:
+        return (host in partition["hosts"]) != (revocation["host"] in partition["hosts"])
+    return touches_any_host(partition, [host])
+
+
 def is_enforceable(history: History, revocation: Json, request: Json, credential: Json) -> bool:
     """Return whether the host had to know the revocation before it answered."""
     if revocation["status"] not in (200, 202) or credential["issue_end"] > revocation["start"]:
         return False
     known_at = revocation["time"]
-    # Only the side of a partition that has accepted a revocation without etcd (202) knows it.
-    hosts = [request["host"], revocation["host"]] if revocation["status"] == 202 else [request["host"]]
     for fault in sorted(history.list_faults(known_at, request["time"]), key=lambda fault: float(fault["start"])):
-        is_cut_off = fault["kind"] == "partition" and touches_any_host(fault, hosts)
-        if is_cut_off and fault["start"] <= known_at + REVOCATION_DELAY_S:
+        if (
+            fault["kind"] == "partition"
+            and is_cut_off(fault, revocation, request["host"])
+            and fault["start"] <= known_at + REVOCATION_DELAY_S
+        ):
             known_at = max(known_at, fault["time"])
     return bool(request["time"] > known_at + REVOCATION_DELAY_S)
 

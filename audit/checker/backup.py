@@ -60,14 +60,22 @@ def check_backups(history: History) -> Iterator[Violation]:
         for film_id in (kept_films | previous_films) - backup["films"].keys():
             yield Violation("film_missing_in_backup", backup | {"film": film_id})
         previous_films = set(backup["films"])
-    yield from check_restores(history, digests, set(kept_times))
+    yield from check_restores(history, digests, set(kept_times), harmed_films)
 
 
-def check_restores(history: History, digests: dict[str, str], required_films: set[str]) -> Iterator[Violation]:
+def fails_only_for_lost_films(restore: Json, harmed_films: set[str]) -> bool:
+    """Return whether each failure of restore is a film that faults destroyed before any backup had copied it."""
+    lost_count = sum(film in restore["errors"] for film in harmed_films - restore["backup"]["films"].keys())
+    return bool(lost_count and restore["exit_code"] == 1 and restore["output"].endswith(f", {lost_count} failed\n"))
+
+
+def check_restores(
+    history: History, digests: dict[str, str], required_films: set[str], harmed_films: set[str]
+) -> Iterator[Violation]:
     """check_positions() judges the positions."""
     reads = {read["film"]: read for read in list_restored_requests(history, "file") if read["status"] == 200}
     for restore in history.list_records("restore"):
-        if restore["exit_code"] != 0:
+        if restore["exit_code"] != 0 and not fails_only_for_lost_films(restore, harmed_films):
             yield Violation("command_failed", restore)
         for film in (required_films & restore["backup"]["films"].keys()) | reads.keys():
             if reads.get(film, {}).get("digest") != digests[film]:

@@ -38,6 +38,7 @@ def list_stored_segments(history: History) -> set[tuple[str, StoredFile]]:
 def list_reference_keys(history: History) -> set[ReferenceKey]:
     keys: set[ReferenceKey] = {(file.profile, file.get_key()) for _, file in list_stored_segments(history)}
     keys.update((request["profile"], get_segment_key(request)) for request in list_served_requests(history))
+    keys.update((record["profile"], get_segment_key(record)) for record in history.list_records("resumed_segment"))
     keys.update((item["profile"], key) for item, key in list_served_spans(history) if key.rendition != ORIGINAL_FILE)
     return keys
 

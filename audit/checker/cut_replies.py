@@ -29,6 +29,23 @@ def check_cut_replies(history: History, expectations: Expectations) -> Iterator[
     for request, key in list_cut_replies(history):
         if request["cut"]["digest"] != expectations.prefixes[key]:
             yield Violation("wrong_bytes_served", request | {"expected": expectations.prefixes[key]})
+    for record in history.list_records("resumed_segment"):
+        if record["digest"] != expectations.segments[record["profile"], get_segment_key(record)]["digest"]:
+            yield Violation("wrong_bytes_resumed", record)
+
+
+def count_streams_across_failed_jobs(history: History) -> int:
+    """Count the complete streamed replies whose segment's job failed after their first bytes."""
+    failures = [event for event in history.list_records("job_failed") if "index" in event]
+    return sum(
+        any(
+            request["answered_at"] < failure["time"] < request["time"]
+            and get_segment_key(failure) == get_segment_key(request)
+            for failure in failures
+        )
+        for request in history.list_requests("segment")
+        if "Playhead-Streamed" in request.get("headers", {})
+    )
 
 
 def is_cut_for_cause(history: History, request: Json) -> bool:

@@ -33,7 +33,7 @@ def may_be_lost(history: History, write_time: float, read: Json) -> bool:
             if "hosts" not in fault or (read["host"] in fault["hosts"] and sites[read["host"]] == read["host"]):
                 return True
             absent_sites |= {sites[host] for host in fault["hosts"]}
-        if fault["kind"] in (*OUTAGE_FAULTS, "slow_cpu", "power_loss"):
+        if fault["kind"] in (*OUTAGE_FAULTS, "slow_cpu"):
             absent_sites.add(sites[fault["host"]])
     return len(absent_sites) > 1 or any(
         sites[first["host"]] != sites[second["host"]]

@@ -18,7 +18,7 @@ MAX_HOLD_S = 15
 SUSPICION_LIFETIME_S = 5
 # A request that takes longer has been held.
 MAX_UNHELD_S = 1
-OUTAGES = (*OUTAGE_FAULTS, "power_loss", "fleet_restart", "upgrade")
+OUTAGES = (*OUTAGE_FAULTS, "fleet_restart", "upgrade")
 
 
 def list_outages(history: History, request: Json, start: float) -> list[Json]:
@@ -26,13 +26,22 @@ def list_outages(history: History, request: Json, start: float) -> list[Json]:
     return [fault for fault in faults if fault.get("host") == request["host"] and fault["kind"] in OUTAGES]
 
 
+def find_held_period(request: Json) -> tuple[float, float]:
+    if request["kind"] == "link_media":
+        _, rendition, begin, end = request["span"]
+        # The body of a film's own file is streamed for as long as its bytes take.
+        if rendition == ORIGINAL_FILE:
+            return request["start"], request.get("answered_at", request["time"])
+        # Each segment of a keyframe interval is held by itself.
+        if end - begin > 1 and request["status"] == 200 and "longest_silence" in request:
+            return request["longest_silence"][0], request["longest_silence"][1]
+    return request["start"], request["time"]
+
+
 def measure_hold_s(history: History, request: Json) -> float:
-    """Return the request's duration, without the time for which its host was paused or after it lost power."""
-    start = request["start"]
+    """Return how long the request was held, without the time for which its host was paused or after it lost power."""
+    start, answered_at = find_held_period(request)
     outages = list_outages(history, request, start)
-    # The body of a film's own file is streamed for as long as its bytes take.
-    is_streamed = request["kind"] == "link_media" and request["span"][1] == ORIGINAL_FILE
-    answered_at = request.get("answered_at", request["time"]) if is_streamed else request["time"]
     end = min([answered_at] + [fault["start"] for fault in outages if fault["kind"] == "power_loss"])
     pauses = [fault for fault in outages if fault["kind"] == "pause"]
     return float(end - start - sum(max(0, min(end, pause["time"]) - max(start, pause["start"])) for pause in pauses))
@@ -96,7 +105,8 @@ def check_replies(history: History) -> Iterator[Violation]:
     displaced_viewers = list_displaced_viewers(history)
     for request in history.list_records("request"):
         is_revoked = id(request) in revoked_request_ids
-        if request["kind"] == "readiness":
+        # check_cut_replies() judges a 416 for the rest of a segment.
+        if request["kind"] == "readiness" or (request["kind"], request["status"]) == ("resume", 416):
             continue
         if request["time"] - request["start"] > MAX_HOLD_S and measure_hold_s(history, request) > MAX_HOLD_S:
             yield Violation("hold_exceeded", request)

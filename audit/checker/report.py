@@ -16,7 +16,7 @@ from audit.checker.content import (
     list_served_requests,
     list_served_spans,
 )
-from audit.checker.cut_replies import check_cut_replies, list_cut_replies
+from audit.checker.cut_replies import check_cut_replies, count_streams_across_failed_jobs, list_cut_replies
 from audit.checker.dithering import check_dithering
 from audit.checker.durability import check_refetches, check_saved_copies, check_served_after_save
 from audit.checker.fair_share import check_fair_share, list_contended_waits
@@ -126,6 +126,8 @@ def measure_coverage(history: History, causes: Causes) -> Json:
         "compared_link_replies": Counter(key.rendition for _, key in list_served_spans(history)),
         "compared_cut_replies": len(list_cut_replies(history)),
         "streamed_replies": sum("Playhead-Streamed" in request.get("headers", {}) for request in requests),
+        "streams_across_failed_jobs": count_streams_across_failed_jobs(history),
+        "resumed_segments": len(history.list_records("resumed_segment")),
         "compared_chunks": len(list_stored_chunks(history)),
         "seek_point_replies": sum(request["status"] == 200 for request in history.list_requests("seek_point")),
         "confirmed_revocations": sum(request["status"] == 200 for request in history.list_requests("revoke")),

@@ -6,10 +6,13 @@ from collections.abc import Iterator
 from audit.checker.backup import check_uploads
 from audit.checker.copies import list_damaged_digests, list_inventory_files
 from audit.checker.durability import check_saved_copies
+from audit.checker.fault_scope import touches_any_host
 from audit.checker.history import History, Violation
 from audit.records import CHUNK_PROFILE, Json, StoredFile
 
 COMMAND_KINDS = ("remove", "undelete", "release", "keep")
+# A host notices the loss of etcd within 2.5 s, and asks its peers within another second.
+LISTING_DELAY_S = 5
 
 
 def split_trashed_films(history: History) -> tuple[History, History]:
@@ -36,9 +39,35 @@ def check_trashed_films(history: History) -> Iterator[Violation]:
     """history is the second result of split_trashed_films."""
     yield from check_saved_copies(history)
     yield from check_uploads(history)
+    yield from check_listings(history)
     for film in history.list_records("trashed_film", "uploaded_film"):
         yield from check_bytes(history, film)
         yield from check_return(history, film)
+
+
+def list_judged_listings(history: History) -> Iterator[tuple[Json, bool]]:
+    """Yield each answered probe whose host had to know the film's last command, and whether that lists the film."""
+    for probe in history.list_requests("listing_probe"):
+        commands = [
+            command
+            for command in history.list_requests("remove", "undelete")
+            if command["film"] == probe["film"] and command["start"] < probe["time"]
+        ]
+        if probe["status"] not in (200, 404) or not commands or commands[-1]["status"] != 200:
+            continue
+        start = probe["start"] - LISTING_DELAY_S
+        is_cut_off = any(
+            fault["kind"] in ("partition", "pause", "slow_cpu") and touches_any_host(fault, [probe["host"]])
+            for fault in history.list_faults(start, probe["time"])
+        )
+        if commands[-1]["time"] < start and not is_cut_off:
+            yield probe, commands[-1]["kind"] == "undelete"
+
+
+def check_listings(history: History) -> Iterator[Violation]:
+    for probe, is_listed in list_judged_listings(history):
+        if (probe["status"] == 200) != is_listed:
+            yield Violation("undeleted_film_missing" if is_listed else "removed_film_listed", probe)
 
 
 def check_bytes(history: History, film: Json) -> Iterator[Violation]:
@@ -71,6 +100,7 @@ def measure_trash_coverage(history: History) -> Json:
     commands = history.list_requests(*COMMAND_KINDS)
     return {
         "confirmed_film_commands": Counter(command["kind"] for command in commands if command["status"] == 200),
+        "judged_listings": Counter(probe["status"] for probe, _ in list_judged_listings(history)),
         "uploaded_films_read": sum(read["is_complete"] for read in history.list_records("uploaded_film_read")),
         "undeleted_films_read": sum(read["is_complete"] for read in history.list_records("trashed_film_read")),
     }

@@ -26,6 +26,7 @@ BACKUP_INTERVAL_S = 15
 # Of an EBML Void element at the film's end, which makes each upload another film of several chunks.
 PADDING_SIZE = 3_000_000
 COMMAND_TIMEOUT_S = 60
+MAX_ERROR_SIZE = 20_000
 
 
 @dataclass(frozen=True)
@@ -139,5 +140,5 @@ class Operator:
         environment = os.environ | {"XDG_CACHE_HOME": str(self._directory / "cache")}
         start = self._recorder.get_time()
         result = subprocess.run(list(map(str, command)), capture_output=True, text=True, env=environment, check=False)
-        outcome = {"exit_code": result.returncode, "output": result.stdout, "errors": result.stderr[-1000:]}
+        outcome = {"exit_code": result.returncode, "output": result.stdout, "errors": result.stderr[-MAX_ERROR_SIZE:]}
         return {"start": start, "end": self._recorder.get_time(), **outcome}

@@ -81,11 +81,14 @@ class Transport(threading.local):
 
     def _read_body(self, response: HTTPResponse, request: Json) -> None:
         """Keep what has arrived before a failure."""
-        self.headers, parts = dict(response.headers), []
+        self.headers, parts, longest_silence_s = dict(response.headers), [], 0.0
         try:
             while part := response.read1():
                 parts.append(part)
-                request["last_byte_time"] = self.recorder.get_time()
+                previous_time, now = request.get("last_byte_time", request["start"]), self.recorder.get_time()
+                if now - previous_time > longest_silence_s:
+                    longest_silence_s, request["longest_silence"] = now - previous_time, [previous_time, now]
+                request["last_byte_time"] = now
         finally:
             self.content = b"".join(parts)
         if response.length:

@@ -18,9 +18,12 @@ COMMANDS = {
     "keep": ("PUT", "/keep"),
 }
 CYCLES = (("remove", "undelete"), ("release", "keep"), ("release", "remove", "undelete"))
+# The longest pause after a command is this fraction of its phase, and at least MAX_COMMAND_PAUSE_S.
+PAUSE_FRACTION = 1 / 15
 MAX_COMMAND_PAUSE_S = 2
 # A fault may have destroyed the film.
 RECOVERY_TIMEOUT_S = 8
+PROBE_TIMEOUT_S = 1
 
 
 class TrashOperator:
@@ -40,7 +43,8 @@ class TrashOperator:
                 self._check_all_films(phase.end - READ_TIMEOUT_S - 4)
             while phase.name in ("active", "faults") and self._recorder.get_time() < phase.end - RECOVERY_TIMEOUT_S:
                 if film_ids := self._list_films("swarm_ended"):
-                    self._run_cycle(self._random.choice(film_ids), self._random.choice(CYCLES), phase.end)
+                    max_pause_s = max(MAX_COMMAND_PAUSE_S, PAUSE_FRACTION * (phase.end - phase.start))
+                    self._run_cycle(self._random.choice(film_ids), self._random.choice(CYCLES), phase.end, max_pause_s)
                 time.sleep(RETRY_DELAY_S)
 
     def _list_films(self, record_type: str) -> list[str]:
@@ -55,20 +59,29 @@ class TrashOperator:
         for film_id in reversed(self._list_films("swarm_ended")):
             # The first command completes a cycle that a fault has interrupted.
             is_read = self._run_cycle(
-                film_id, ("undelete", "release", "keep", "remove", "undelete"), deadline, is_final=True
+                film_id, ("undelete", "release", "keep", "remove", "undelete"), deadline, max_pause_s=0
             )
             self._recorder.write_record("trashed_film_read", film=film_id, is_complete=is_read)
 
-    def _run_cycle(self, film_id: str, commands: tuple[str, ...], deadline: float, is_final: bool = False) -> bool:
-        """Return whether the film was then kept and read."""
+    def _run_cycle(self, film_id: str, commands: tuple[str, ...], deadline: float, max_pause_s: float) -> bool:
+        """Return whether the film was then kept and read. Only the final cycle has no pauses."""
+        is_final = max_pause_s == 0
         for command in commands:
             self._send_command(film_id, command, deadline)
-            time.sleep(0 if is_final else self._random.uniform(0, MAX_COMMAND_PAUSE_S))
+            self._probe_listing(
+                film_id, min(deadline, self._recorder.get_time() + self._random.uniform(0, max_pause_s))
+            )
         deadline = min(deadline, self._recorder.get_time() + RECOVERY_TIMEOUT_S * (4 if is_final else 1))
         while self._recorder.get_time() < deadline:
             if poll_source_states(self._fleet, [film_id]) and read_file(self._fleet, film_id):
                 return True
         return False
+
+    def _probe_listing(self, film_id: str, deadline: float) -> None:
+        while self._recorder.get_time() + RETRY_DELAY_S < deadline:
+            url = f"{self._random.choice(self._fleet.host_urls)}/v1/films/{film_id}"
+            self._fleet.call_api("GET", url, timeout_s=PROBE_TIMEOUT_S, kind="listing_probe", film=film_id)
+            time.sleep(RETRY_DELAY_S)
 
     def _send_command(self, film_id: str, command: str, deadline: float) -> None:
         method, suffix = COMMANDS[command]

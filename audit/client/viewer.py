@@ -46,6 +46,7 @@ class Viewer:
         # The viewing and generation of the latest video segment that arrived.
         self._served: tuple[Viewing, int] | None = None
         self._is_finished = False
+        self._is_in_crash_phase = False
         self._pool = ThreadPoolExecutor(max_workers=16)
 
     def run_phases(self, phases: list[Phase]) -> None:
@@ -55,6 +56,7 @@ class Viewer:
             try:
                 for phase in phases:
                     self._recorder.sleep_until(phase.start)
+                    self._is_in_crash_phase = phase.name == "crashes"
                     if phase.name == "quiet":
                         self._run_quiet_phase(phase)
                     else:
@@ -165,13 +167,17 @@ class Viewer:
                 time.sleep(POLL_INTERVAL_S)
                 continue
             is_awaited = index <= target_index and viewing.playhead["state"] == "waiting"
-            labels: Json = {"purpose": "playback", "is_awaited": is_awaited, "accepts_stream": random.random() < 0.5}
-            if viewing.request_segment(base_url, rendition, index, generation, **labels)["status"] == 200:
+            accepts_stream = self._is_in_crash_phase or random.random() < 0.5
+            labels: Json = {"purpose": "playback", "is_awaited": is_awaited, "accepts_stream": accepts_stream}
+            record = viewing.request_segment(base_url, rendition, index, generation, **labels)
+            if self._is_in_crash_phase and record.get("cut", {}).get("size"):
+                viewing.resume_segment(record)
+            if record["status"] == 200:
                 if index >= target_index:
                     self._served = (viewing, generation)
                     for track in viewing.film.audio_renditions + viewing.film.subtitle_renditions:
                         viewing.request_segment(
-                            base_url, track, index, generation, purpose="track", accepts_stream=labels["accepts_stream"]
+                            base_url, track, index, generation, purpose="track", accepts_stream=accepts_stream
                         )
                 index += 1
             elif viewing.playhead["generation"] == generation:

@@ -10,10 +10,11 @@ from urllib.parse import urlencode
 
 from audit.client.film import Film
 from audit.client.transport import Transport
-from audit.records import INIT_SEGMENT_INDEX, Json
+from audit.records import INIT_SEGMENT_INDEX, Json, compute_digest
 
 STATEMENT_TIMEOUT_S = 3.0
 RETRY_DELAY_S = 0.25
+RESUME_TIMEOUT_S = 4
 SIGNATURE_LENGTH = 32
 
 
@@ -110,6 +111,22 @@ class Viewing:
         return self.send_request(
             method, url, kind="segment", rendition=rendition, index=index, generation=generation, **options
         )
+
+    def resume_segment(self, cut_request: Json) -> None:
+        """Request the rest of this thread's last reply, which was cut. Record the digest of both parts together."""
+        prefix, labels = self._transport.content, {name: cut_request[name] for name in ("rendition", "index")}
+        recorder, generation = self._transport.recorder, cut_request["generation"]
+        while (
+            self.playhead["generation"] == generation and recorder.get_time() < cut_request["time"] + RESUME_TIMEOUT_S
+        ):
+            url = f"{random.choice(self.base_urls)}/{labels['rendition']}/{labels['index']}.m4s?generation={generation}"
+            record = self.send_request("GET", url, headers={"Range": f"bytes={len(prefix)}-"}, kind="resume", **labels)
+            # 416 says that the prefix is the whole segment.
+            if record["status"] in (206, 416):
+                content = prefix + (self._transport.content if record["status"] == 206 else b"")
+                recorder.write_record("resumed_segment", digest=compute_digest(content), **labels, **self._labels)
+                return
+            time.sleep(RETRY_DELAY_S)
 
     def query_seek_point(self, position_s: float, tolerance_s: float) -> float:
         """Return position_s if the query fails."""

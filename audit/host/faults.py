@@ -5,6 +5,7 @@ import os
 import random
 import shutil
 import signal
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -20,16 +21,30 @@ from audit.host.process import (
 )
 
 # A host has one process fault and one environment fault at a time.
-OUTAGE_FAULTS = ("kill", "terminate", "pause", "empty_disk", "old_disk")
+OUTAGE_FAULTS = ("kill", "terminate", "pause", "empty_disk", "old_disk", "power_loss")
 PROCESS_FAULTS = (*OUTAGE_FAULTS, "slow_cpu", "retire")
-ENVIRONMENT_FAULTS = ("kill_workers", "pause_workers", "damage_files", "full_disk", "clock_jump")
-# These affect every program on the machine.
+ENVIRONMENT_FAULTS = ("kill_workers", "pause_workers", "damage_files", "full_disk", "slow_disk", "clock_jump")
+# These affect every program on the machine. With a PrivateDisk, full_disk does not.
 MACHINE_WIDE_FAULTS = ("full_disk", "clock_jump")
+# By default only a host with a PrivateDisk gets these.
+DISK_FAULTS = ("power_loss", "full_disk", "slow_disk")
+SYNC_DELAYS_MS = (300, 2000)
 CLOCK_JUMPS_S = (-3600, -90, -5, 5, 90, 3600)
 SLOW_PERIOD_S = 0.1
 SLOW_RUN_FRACTION = 0.05
 DAMAGED_FILE_COUNT = 5
 RECENT_FILE_COUNT = 100
+
+
+def list_default_faults(has_private_disk: bool) -> list[str]:
+    omitted_kinds = ("clock_jump",) if has_private_disk else ("clock_jump", *DISK_FAULTS)
+    return [kind for kind in PROCESS_FAULTS + ENVIRONMENT_FAULTS if kind not in omitted_kinds]
+
+
+def sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    os.fsync(descriptor)
+    os.close(descriptor)
 
 
 class FaultInjector:
@@ -41,6 +56,8 @@ class FaultInjector:
         self._random = generator
         self._snapshot_directory = host.data_directory.with_name(f"{host.data_directory.name}.snapshot")
         self._filler_path = host.data_directory.with_name(f"{host.data_directory.name}.filler")
+        # One fault's thread must not use the disk while another's replaces or unmounts it.
+        self._disk_lock = threading.Lock()
 
     def inject_fault(self, kind: str, duration_s: float, is_aimed: bool = False) -> None:
         with self.record_fault(kind, is_aimed):
@@ -58,31 +75,48 @@ class FaultInjector:
         match kind:
             case "kill" | "terminate":
                 self._host.stop(signal.SIGKILL if kind == "kill" else signal.SIGTERM)
+            case "power_loss":
+                self.cut_power()
             case "empty_disk" | "old_disk":
                 self._host.stop()
-                self._replace_disk(use_snapshot=kind == "old_disk")
+                with self._disk_lock:
+                    self._replace_disk(use_snapshot=kind == "old_disk")
             case "pause":
                 self._host.signal_all_processes(signal.SIGSTOP)
             case "kill_workers" | "pause_workers":
                 self._host.signal_workers(signal.SIGKILL if kind == "kill_workers" else signal.SIGSTOP)
             case "damage_files":
-                self._damage_files()
+                with self._disk_lock:
+                    self._damage_files()
             case "full_disk":
-                self._fill_disk()
+                with self._disk_lock:
+                    self._fill_disk()
+            case "slow_disk":
+                self._host.sync_delay_path.write_bytes(bytes(self._random.choice(SYNC_DELAYS_MS)))
             case "clock_jump":
                 self._set_clock_error(self._random.choice(CLOCK_JUMPS_S))
 
     def end_fault(self, kind: str) -> None:
         """The host itself must replace killed and paused workers, and damaged files."""
         match kind:
-            case "kill" | "terminate" | "empty_disk" | "old_disk":
+            case "kill" | "terminate" | "empty_disk" | "old_disk" | "power_loss":
                 self._host.start()
             case "pause":
                 self._host.signal_all_processes(signal.SIGCONT)
             case "full_disk":
-                self._filler_path.unlink(missing_ok=True)
+                with self._disk_lock:
+                    self._remove_filler()
+            case "slow_disk":
+                self._host.sync_delay_path.unlink()
             case "clock_jump":
                 self._set_clock_error(0)
+
+    def cut_power(self) -> None:
+        """Kill the host. Only a PrivateDisk loses the writes that have not been synced."""
+        self._host.stop()
+        if self._host.disk:
+            with self._disk_lock:
+                self._host.disk.drop_unsynced_writes()
 
     def take_snapshot(self) -> None:
         """Keep the state for old_disk. Hard links suffice, because the host replaces files by renaming."""
@@ -91,6 +125,8 @@ class FaultInjector:
             with suppress(shutil.Error):
                 ignore = shutil.ignore_patterns("*.tmp")
                 shutil.copytree(self._host.data_directory, self._snapshot_directory, False, ignore, os.link)
+            if self._host.disk:
+                self._host.disk.sync_writes()
 
     def _limit_cpu(self, duration_s: float) -> None:
         deadline = self._recorder.get_time() + duration_s
@@ -101,15 +137,18 @@ class FaultInjector:
             time.sleep(SLOW_PERIOD_S * SLOW_RUN_FRACTION)
 
     def _replace_disk(self, use_snapshot: bool) -> None:
+        self._remove_filler()
         shutil.rmtree(self._host.data_directory)
         self._host.data_directory.mkdir()
         if use_snapshot:
             shutil.copytree(
                 self._snapshot_directory, self._host.data_directory, copy_function=os.link, dirs_exist_ok=True
             )
-        descriptor = os.open(self._host.data_directory, os.O_RDONLY)
-        os.fsync(descriptor)
-        os.close(descriptor)
+        sync_directory(self._host.data_directory)
+
+    def _remove_filler(self) -> None:
+        self._filler_path.unlink(missing_ok=True)
+        sync_directory(self._filler_path.parent)
 
     def _damage_files(self) -> None:
         patterns = (SEGMENT_FILE_PATTERN, CHUNK_FILE_PATTERN, "source/*/*.piece")

@@ -1,6 +1,7 @@
 """The host process and its data directory."""
 
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -8,6 +9,7 @@ from contextlib import closing, suppress
 from http.client import HTTPConnection
 from pathlib import Path
 
+from audit.host.disk import PrivateDisk
 from audit.host.worker_recorder import WorkerRecorder
 from audit.records import HOST_LOG_FILE_NAME, Recorder, StoredFile, compute_digest, remove_source_id
 
@@ -15,6 +17,8 @@ from audit.records import HOST_LOG_FILE_NAME, Recorder, StoredFile, compute_dige
 FILE_HEADER_SIZE = 24
 SEGMENT_FILE_PATTERN = "segments/*/*/*/*.seg"
 CHUNK_FILE_PATTERN = "source-replicas/*/source*/*/*.seg"
+# Relative to the directory of the programs.
+SLOW_DISK_LIBRARY = "../lib/playhead/playhead-sim-slow-disk.so"
 
 
 def describe_stored_file(path: Path, content: bytes) -> StoredFile:
@@ -27,7 +31,12 @@ def describe_stored_file(path: Path, content: bytes) -> StoredFile:
 class HostProcess:
     """Records the saved segments and source chunks before every start, and any exit that stop() did not cause."""
 
-    def __init__(self, recorder: Recorder, command: list[str], address: str, data_directory: Path) -> None:
+    def __init__(
+        self, recorder: Recorder, command: list[str], address: str, data_directory: Path, disk: PrivateDisk | None
+    ) -> None:
+        self.disk = disk
+        self.sync_delay_path = recorder.path.with_name("sync-delay").absolute()
+        self._environment = dict(os.environ)
         self.recorder = recorder
         self.address = address
         self.data_directory = data_directory
@@ -36,11 +45,19 @@ class HostProcess:
         self._log = log_path.open("ab")
         self.workers = WorkerRecorder(recorder, log_path)
 
+    def enable_sync_delay(self) -> None:
+        """From the next start on, each fsync is delayed by the size of sync_delay_path, in milliseconds."""
+        library = (Path(shutil.which(self.command[0]) or "").resolve().parent / SLOW_DISK_LIBRARY).resolve(strict=True)
+        self._environment |= {"LD_PRELOAD": str(library), "PLAYHEAD_SIM_SYNC_DELAY_FILE": str(self.sync_delay_path)}
+
     def start(self) -> None:
         """Return once the host accepts connections, or has exited."""
         self.record_inventory()
         self._child = subprocess.Popen(
-            ["setpriv", "--pdeathsig", "KILL", *self.command], stdin=subprocess.DEVNULL, stderr=self._log
+            ["setpriv", "--pdeathsig", "KILL", *self.command],
+            stdin=subprocess.DEVNULL,
+            stderr=self._log,
+            env=self._environment,
         )
         while self._child.poll() is None:
             with suppress(OSError), closing(HTTPConnection(self.address)) as connection:

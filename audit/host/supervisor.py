@@ -24,8 +24,13 @@ from audit.schedule import SITE_COUNT, SITE_OUTAGE_S, Phase
 FAULT_DURATIONS_S = (0.2, 0.7, 1.5, 3, 6, 12)
 RETIREMENT_POLL_INTERVAL_S = 0.25
 # A slow host is detected, and a retiring one is emptied, only after some seconds.
-LONG_FAULTS = ("slow_cpu", "retire")
+LONG_FAULTS = ("slow_cpu", "retire", "slow_disk", "full_disk")
 LONG_DURATIONS_S = (6, 15, 25)
+# From a seek storm until its first segments have been streamed.
+CRASH_DELAY_S = (0.05, 0.6)
+# In the phase "crashes", a film's owner is killed in one of this many storms, for HOST_CRASH_DURATION_S.
+HOST_CRASH_INTERVAL = 3
+HOST_CRASH_DURATION_S = 1.5
 
 
 @dataclass(frozen=True)
@@ -80,6 +85,8 @@ class Supervisor:
             processor=describe_processor(),
         )
         self._end_interrupted_faults(previous_records)
+        if "slow_disk" in self._options.fault_kinds:
+            self._host.enable_sync_delay()
         if self._options.earlier_command and not any(record.get("kind") == "upgrade" for record in previous_records):
             self._host.command = self._options.earlier_command
         self._host.start()
@@ -91,6 +98,8 @@ class Supervisor:
                 for phase in phases:
                     if phase.name == "faults":
                         self._run_fault_phase(phase, pool)
+                    elif phase.name == "crashes":
+                        self._run_crash_phase(phase)
                     elif phase.name == "sites":
                         self._run_site_phase(phase)
                     elif phase.name == "retire" and self._options.site == self._options.seed % SITE_COUNT:
@@ -123,11 +132,23 @@ class Supervisor:
         self._inject_faults(self._plan_faults(phase, PROCESS_FAULTS, phase.list_storm_times()))
         environment_task.result()
 
+    def _run_crash_phase(self, phase: Phase) -> None:
+        faults = []
+        for number, storm_time in enumerate(phase.list_storm_times()):
+            start = storm_time + self._random.uniform(*CRASH_DELAY_S)
+            if number % HOST_CRASH_INTERVAL == 0:
+                faults.append(PlannedFault(start, start + HOST_CRASH_DURATION_S, "kill", number // HOST_CRASH_INTERVAL))
+            else:
+                faults.append(PlannedFault(start, start + FAULT_DURATIONS_S[0], "kill_workers", None))
+        self._inject_faults(faults)
+
     def _run_site_phase(self, phase: Phase) -> None:
         outages = phase.list_site_outages(self._options.seed)
         self._inject_faults(
             [
-                PlannedFault(start, start + SITE_OUTAGE_S, kind, None)
+                PlannedFault(
+                    start, start + SITE_OUTAGE_S, "power_loss" if kind == "kill" and self._host.disk else kind, None
+                )
                 for start, site, kind in outages
                 if site == self._options.site
             ]
@@ -204,6 +225,6 @@ class Supervisor:
     def _restart_without_source(self, phase: Phase) -> None:
         self._recorder.sleep_until(phase.start)
         with self._injector.record_fault("fleet_restart"):
-            self._host.stop()
+            self._injector.cut_power()
             shutil.rmtree(self._host.data_directory / "source", ignore_errors=True)
             self._host.start()

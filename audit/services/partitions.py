@@ -1,12 +1,11 @@
 """Partitions among the hosts of one machine, which needs root. Each host's sockets have a group id of their own."""
 
-import ctypes
-import os
 import random
 import subprocess
 
 from audit.records import Recorder
 from audit.schedule import SITE_COUNT, Phase
+from audit.services.processes import enter_namespace
 
 CLONE_NEWNET = 0x40000000
 FIRST_GROUP_ID = 60_000
@@ -16,8 +15,7 @@ DURATIONS_S = (0.7, 3, 6, 12, 20)
 
 def enter_private_network() -> None:
     """This process and its children get a loopback device and a firewall that no other program shares."""
-    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
-        raise OSError(ctypes.get_errno(), f"cannot create a network namespace: {os.strerror(ctypes.get_errno())}")
+    enter_namespace(CLONE_NEWNET, "network")
     subprocess.check_call("ip link set lo up".split())
 
 

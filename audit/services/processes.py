@@ -1,5 +1,7 @@
-"""Child processes that end with an ExitStack, or with this process."""
+"""Child processes that end with an ExitStack or with this process, and their addresses and namespaces."""
 
+import ctypes
+import os
 import random
 import socket
 import subprocess
@@ -17,6 +19,11 @@ def find_free_address() -> str:
     """Return "ip:port" on a random loopback address, so that no other program takes the port while it is unbound."""
     address = f"127.254.{random.randrange(255)}.{random.randrange(1, 255)}"
     return f"{address}:{find_free_port(address)}"
+
+
+def enter_namespace(clone_flag: int, name: str) -> None:
+    if ctypes.CDLL(None, use_errno=True).unshare(clone_flag) != 0:
+        raise OSError(ctypes.get_errno(), f"cannot create a {name} namespace: {os.strerror(ctypes.get_errno())}")
 
 
 def start_process(stack: ExitStack, command: Sequence[str | Path], log_path: Path) -> subprocess.Popen[bytes]:

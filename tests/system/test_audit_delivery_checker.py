@@ -7,6 +7,7 @@ import pytest
 from audit.records import SpanKey, compute_digest, compute_payload_digest
 from audit_histories import (
     CONTENT,
+    DIGEST,
     OPEN_REPLY,
     REFUSAL,
     list_failed_checks,
@@ -20,12 +21,18 @@ from audit_histories import (
 )
 
 PROFILE_CHANGED = {"status": 410, "reply": {"reason": "profile_changed"}}
+SHORT_DIGEST = compute_digest(CONTENT[:50])
 MOVE = make_record("film_moved", 99, previous_profile="current")
 
 
 def make_cut_stream(start, duration_s=1, content=CONTENT[:50], **fields):
     cut = {"status": 200, "is_streamed": True, "size": len(content), "digest": compute_digest(content)}
     return make_request(start, duration_s, status=0, failure="ConnectionResetError", cut=cut, **fields)
+
+
+def make_slow_interval(silence_s, end=3):
+    span = SpanKey("film", "source", 0, end)
+    return make_request(100, 20, kind="link_media", span=span, longest_silence=[101, 101 + silence_s])
 
 
 def make_playlist(time, digest):
@@ -66,6 +73,8 @@ def make_discard_at_revocation():
     "check, planted_records",
     [
         ("wrong_bytes_served", [make_cut_stream(100, 7.1, CONTENT[1:51])]),
+        ("wrong_bytes_served", [make_request(100, digest=SHORT_DIGEST, headers={"Playhead-Streamed": "true"})]),
+        ("wrong_bytes_resumed", [make_record("resumed_segment", 100, digest=SHORT_DIGEST)]),
         ("connection_failed", [make_cut_stream(100)]),
         ("stale_request_answered", [make_cut_stream(100, generation=1)]),
         ("stale_stream_continued", [make_cut_stream(100, 2.5, last_byte_time=102), make_statement(100.5, 3)]),
@@ -81,6 +90,8 @@ def make_discard_at_revocation():
                 )
             ],
         ),
+        ("hold_exceeded", [make_slow_interval(15.1)]),
+        ("hold_exceeded", [make_slow_interval(7, end=1)]),
         ("playlist_changed", [make_playlist(100, "first"), make_playlist(101, "second")]),
         ("link_stalled", [*make_kept_film(), make_record("link_wait", 116, start=100)]),
         ("player_failed", [make_record("playback", 100, has_exited=True), make_fault(99)]),
@@ -103,6 +114,8 @@ def test_planted_violation_is_found(check, planted_records):
     "planted_records",
     [
         [make_cut_stream(100, 7.1)],
+        [make_slow_interval(14.9)],
+        [make_request(100, kind="resume", status=416), make_record("resumed_segment", 100, digest=DIGEST)],
         [make_cut_stream(100, last_byte_time=100.6), make_statement(100.5, 3)],
         [make_playlist(100, "first"), make_playlist(101, "first")],
         [*make_kept_film(), make_record("link_wait", 116, start=100), make_fault(105)],

@@ -5,6 +5,7 @@ import pytest
 from audit.checker.backup import check_backups, check_uploads
 from audit_histories import (
     CHUNK,
+    CHUNK_FILE,
     DIGEST,
     OPEN_REPLY,
     REFUSAL,
@@ -40,8 +41,8 @@ def make_disk_losses(*times):
     return [make_fault(time, kind="empty_disk", host=host) for time, host in zip(times, "bc")]
 
 
-def make_removal_in_minority(status):
-    partition = make_fault(110, start=99, kind="partition", hosts=["b"])
+def make_removal_in_minority(status, hosts="b"):
+    partition = make_fault(110, start=99, kind="partition", hosts=list(hosts))
     return [REMOVAL | {"host": "b", "status": status}, partition, make_request(106, **DEVICE)]
 
 
@@ -67,10 +68,22 @@ def make_backup(time=220, films=None, exit_code=0, errors=""):
     return make_record("backup", time, start=time - 1, end=time, films=films, exit_code=exit_code, errors=errors)
 
 
-def make_restore(*requests, exit_code=0, digest=DIGEST):
+def make_restore(*requests, exit_code=0, digest=DIGEST, failed_count=0, errors=""):
     requests = [make_request(230, kind="file", digest=digest), *requests]
-    restore = make_record("restore", 240, backup=make_backup(), exit_code=exit_code)
+    restore = make_record(
+        "restore",
+        240,
+        backup=make_backup(),
+        exit_code=exit_code,
+        errors=errors,
+        output=f"0 MB sent, {failed_count} failed\n",
+    )
     return [make_backup(), restore, *(request | {"type": "restored_request"} for request in requests)]
+
+
+def make_failed_restore(film, failed_count=1, damaged_film=None):
+    damage = make_record("damage", 50, file=CHUNK_FILE._replace(film=damaged_film or film, digest="damaged"))
+    return [damage, *make_restore(exit_code=1, failed_count=failed_count, errors=f"{film} is not restored")]
 
 
 def make_upload(hosts="ab", second_output="film", failure=None):
@@ -95,6 +108,7 @@ def make_upload(hosts="ab", second_output="film", failure=None):
         ("confirmed_position_lost", [make_write(100, 1), *make_restore(make_read(230, 0))]),
         ("confirmed_position_lost", make_stale_read(make_fault(190.5, kind="partition", hosts=["b"]))),
         ("confirmed_position_lost", make_stale_read(*SITES, make_fault(190.5, kind="partition", hosts=["a"]))),
+        ("revoked_access_served", make_removal_in_minority(202, hosts="ab")),
         ("position_never_written", [make_read(99, 1), make_write(100, 1)]),
         ("revoked_access_served", [REMOVAL, make_request(106, **DEVICE)]),
         ("revoked_access_served", [REMOVAL, make_request(106, status=302, **DEVICE)]),
@@ -151,6 +165,10 @@ def test_permitted_behaviour_is_no_violation(planted_records):
         (["film_missing_in_backup"], [make_backup(100), make_backup(150, {}, exit_code=1), make_fault(140)]),
         (["command_failed"], [make_backup(exit_code=1, errors="film")]),
         (["command_failed"], make_restore(exit_code=1)),
+        ([], make_failed_restore("lost")),
+        (["command_failed"], make_failed_restore("lost", failed_count=2)),
+        (["command_failed"], make_failed_restore("intact", damaged_film="lost")),
+        (["command_failed"], make_failed_restore("film")),
         (["film_not_restored"], make_restore(digest="other")),
         (["revoked_access_served"], [REMOVAL, *make_restore(make_request(230, **DEVICE))]),
         (["device_not_restored"], make_restore(make_request(230, status=401, **DEVICE))),

@@ -70,6 +70,11 @@ def make_activity_query(time):
     return [make_film_move(), make_record("film_indexed", 107), make_request(time, kind="film_activity", status=404)]
 
 
+def make_listing(command, time, status, *records):
+    """The command is confirmed at 100 s."""
+    return [make_request(100, kind=command), make_request(time, kind="listing_probe", status=status), *records]
+
+
 def make_stored_source(state):
     return [make_record("source_chunk_saved", 5, host="c", **CHUNK), make_source_report(120, state, 1)]
 
@@ -168,6 +173,13 @@ def test_file_of_a_host_that_died_before_its_log_line_counts_as_saved(inventory,
         (["intact_segment_removed"], [make_record("source_purged", 100, host="b", reason="expired")]),
         (["kept_copy_dropped"], [make_record("source_purged", 100, host="b", reason="moved")]),
         (["kept_film_lost"], [make_inventory(100, host="b")]),
+        (["removed_film_listed"], make_listing("remove", 106, 200)),
+        (["removed_film_listed"], make_listing("remove", 106, 200, make_fault(105, kind="old_disk"))),
+        (["undeleted_film_missing"], make_listing("undelete", 106, 404, make_fault(105, host="b"))),
+        ([], make_listing("remove", 106, 404)),
+        ([], make_listing("remove", 104, 200)),
+        ([], make_listing("remove", 106, 200, make_request(100.5, kind="undelete", status=0))),
+        ([], make_listing("remove", 106, 200, make_fault(105, kind="partition", hosts=["a"]))),
         (["wrong_source_stored"], [make_inventory(100, CHUNK_FILE._replace(digest="other"), host="b")]),
         (["wrong_bytes_on_link"], [make_request(100, kind="file", digest="other")]),
         (
