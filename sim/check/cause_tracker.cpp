@@ -178,6 +178,16 @@ bool CauseTracker::attribute_to_delayed_switch(const Event& change) {
   return true;
 }
 
+void CauseTracker::record_followed_switch(const Event& change) {
+  const auto& viewings = films_[change.get_film()].viewings;
+  const auto found = viewings.find(change.fields.value("viewer", ""));
+  if (found != viewings.end() && change.get("action") == "created" &&
+      found->second.changed_statement.contains("is_inferred") &&
+      found->second.changed_statement.at("rendition") == change.get("rendition")) {
+    attribute_to_delayed_switch(change);
+  }
+}
+
 bool CauseTracker::has_inferred_pause(const TrackKey& track, double time, double window_s) const {
   return films_.contains(track.film) &&
          std::ranges::any_of(films_.at(track.film).viewings | std::views::values, [&](const Viewing& viewing) {

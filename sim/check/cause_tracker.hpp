@@ -27,6 +27,8 @@ class CauseTracker {
   /// Returns whether `change` follows the latest switch of the stock player that it names. A host delays a switch while
   /// the player reads saved segments, and follows it once. That counts as a changed statement at the time of `change`.
   bool attribute_to_delayed_switch(const Event& change);
+  /// A run that `change` creates in a stock player's current rendition shows that its host has followed its switch.
+  void record_followed_switch(const Event& change);
   /// Returns whether a host may have inferred the pause of a stock player of `track` in the `window_s` before `time`.
   bool has_inferred_pause(const TrackKey& track, double time, double window_s) const;
   bool has_expiry(const FilmId& film, double time) const;

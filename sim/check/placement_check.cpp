@@ -241,6 +241,9 @@ class PlacementCheck : public Observer {
         attribute_hedge(event) || has_logged_viewer_cause(event, context) || is_part_of_dispatch(event) ||
         (event.get("cause") == "statement" &&
          (causes_.attribute_to_silence(event, plan_delay_s) || causes_.attribute_to_delayed_switch(event)));
+    if (has_viewer_cause && event.get("cause") == "statement") {
+      causes_.record_followed_switch(event);
+    }
     if (!has_viewer_cause && has_fault_cause(event, context)) {
       ++fault_excused_change_count_;
       fault_change_times_[event.get_track()] = event.time;

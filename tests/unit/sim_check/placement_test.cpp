@@ -106,6 +106,16 @@ TEST_F(StockSwitchTest, IsACauseOnce) {
   expect_violation("the logged cause did not occur");
 }
 
+TEST_F(StockSwitchTest, IsNoLaterCauseIfItsHostHasFollowedItAtOnce) {
+  add_requests(8, 10);
+  add_placement(10.3, {{"cause", "statement"}, {"action", "cancelled"}});
+  add_placement(10.3, {{"cause", "statement"}, {"run_id", "b"}, {"rendition", "720p"}});
+  add_requests(12, 20);
+  EXPECT_THAT(count_violations(), IsEmpty());
+  add_placement(20.1, {{"cause", "statement"}, {"run_id", "c"}, {"rendition", "720p"}});
+  expect_violation("the logged cause did not occur");
+}
+
 TEST_F(StockSwitchTest, IsNoCauseAfterTheLongestDelay) {
   add_requests(8, 26);
   add_placement(26.1, {{"cause", "statement"}, {"action", "cancelled"}});
