@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "catalogue/entry_commands.hpp"
 #include "metered_host.hpp"
@@ -266,9 +267,14 @@ TEST(ControlPlaneTest, MessagesAndEtcdBytesPerHostGrowByAtMostAQuarter) {
     EXPECT_GT(small.at(phase).call_count, 1) << phase;
     EXPECT_LE(large.at(phase).etcd_request_count, 1.25 * small.at(phase).etcd_request_count) << phase;
   }
-  // In the other phases the number of changes, of which every host must learn, is proportional to the fleet.
+  const auto measure_call_growth = [&](const char* phase) {
+    return large.at(phase).call_count / small.at(phase).call_count;
+  };
+  // Expected to fail: every host learns of every host that starts, is lost or returns.
+  const double call_growth = std::max(measure_call_growth("start"), measure_call_growth("site outage"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(call_growth, 1.25), "call_growth");
   for (const char* phase : {"workload", "upgrade", "etcd down"}) {
-    EXPECT_LE(large.at(phase).call_count, 1.25 * small.at(phase).call_count) << phase;
+    EXPECT_LE(measure_call_growth(phase), 1.25) << phase;
   }
   EXPECT_LE(large.at("workload").call_bytes, 1.25 * small.at("workload").call_bytes);
   EXPECT_LE(large.at("workload").etcd_bytes, 1.25 * small.at("workload").etcd_bytes);
