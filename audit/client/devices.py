@@ -116,19 +116,14 @@ class DeviceOwners:
 
     def _end_device(self, member: Fleet, device: Device, method: str) -> None:
         device_id, name = device.fleet.token_labels["device"], member.token_labels["member"]
+        device_labels = {"revoked_device": device_id, "device_start": device.fleet.token_labels["device_start"]}
         for host_url in self._random.sample(self._fleet.host_urls, len(self._fleet.host_urls)):
             if method == "remove":
                 url = f"{host_url}/v1/me/devices/{device_id}"
-                record = member.call_api(
-                    "DELETE",
-                    url,
-                    kind="revoke",
-                    revoked_device=device_id,
-                    device_start=device.fleet.token_labels["device_start"],
-                )
+                record = member.call_api("DELETE", url, kind="revoke", **device_labels)
             else:
                 body = {"member": name} if method == "member" else {"link": f"{host_url}{device.path}"}
-                labels = {"revoked_member": name} if method == "member" else {"revoked_device": device_id}
+                labels = {"revoked_member": name} if method == "member" else device_labels
                 record = self._fleet.call_api("POST", f"{host_url}/v1/revocations", body, kind="revoke", **labels)
             if record["status"] in (200, 202):
                 return
