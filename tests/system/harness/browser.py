@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +13,7 @@ from .host import Host
 from .process import run_command
 
 SCENARIO_RUNNER = Path(__file__).parents[3] / "web/tests/browser/run_scenario.js"
+REPORTED_LINE_COUNT = 60
 FRAME_NUMBER_BITS = 16
 SUBTITLE_DURATION_S = 20
 UNIFORM_VIDEO = "-c:v libx264 -preset ultrafast -crf 28 -g 48"
@@ -84,6 +86,7 @@ def run_scenario(
 
     Its screenshots are written to PLAYHEAD_SCREENSHOT_DIR, or else beside the host's log.
     """
+    __tracebackhide__ = True
     common_parameters = {
         "browser": browser,
         "device": device,
@@ -94,4 +97,13 @@ def run_scenario(
     }
     film = host.wait_until_indexed(film_id) if film_id else {}
     command = ["node", str(SCENARIO_RUNNER), name, json.dumps(film | common_parameters | parameters)]
-    return json.loads(subprocess.check_output(command, stdin=subprocess.DEVNULL, timeout=timeout_s))
+    try:
+        result = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, timeout=timeout_s)
+        outcome, stderr = f"exited with {result.returncode}", result.stderr
+        sys.stderr.write(stderr.decode(errors="replace"))
+        if result.returncode == 0:
+            return json.loads(result.stdout)
+    except subprocess.TimeoutExpired as error:
+        outcome, stderr = f"exceeded {timeout_s=}", error.stderr or b""
+    last_lines = stderr.decode(errors="replace").splitlines()[-REPORTED_LINE_COUNT:]
+    raise AssertionError("\n".join([f"scenario {name} {outcome}; the end of its stderr:", *last_lines]))

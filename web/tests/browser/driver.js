@@ -4,6 +4,7 @@ import { execFileSync } from "node:child_process";
 import { setTimeout as sleepFor } from "node:timers/promises";
 import puppeteer from "puppeteer-core";
 
+import { recordMediaEvents } from "./page_state.js";
 import { isAudible } from "./tone.js";
 
 export const FRAME_RATE = 24;
@@ -136,6 +137,7 @@ export class Driver {
 
   async openPage(path, { recordsFrames = true } = {}) {
     await this.page.evaluateOnNewDocument(installFrameRecorder, recordsFrames);
+    await this.page.evaluateOnNewDocument(recordMediaEvents);
     await this.page.goto(this.parameters.server_url + path);
   }
 

@@ -52,18 +52,6 @@ function reportUnrequestedPauses() {
   };
 }
 
-/** Runs in the page. A restart follows either a media error or a position that has not changed for 6 s. */
-function recordMediaEvents() {
-  window.mediaEvents = [];
-  const recordEvent = ({ type, target, timeStamp }) =>
-    window.mediaEvents.push(
-      `${Math.round(timeStamp)} ms: ${type} at ${target.currentTime} s ${target.error?.message ?? ""}`,
-    );
-  for (const type of ["loadstart", "seeking", "seeked", "waiting", "playing", "pause", "error"]) {
-    document.addEventListener(type, recordEvent, { capture: true });
-  }
-}
-
 /** Runs in the page. Only the walk's own pause or the film's end may interrupt play(). */
 function resumePlayback(video) {
   if (!video.ended) {
@@ -113,7 +101,6 @@ export async function walkRandomly(driver, parameters) {
   const actions = listActions(driver, random, parameters);
   const isFirefox = parameters.browser !== "chromium";
   await page.evaluateOnNewDocument(reportUnrequestedPauses);
-  await page.evaluateOnNewDocument(recordMediaEvents);
   await driver.openFilmPage();
   await page.waitForSelector(".controls");
   const names = Array.from({ length: parameters.round_count }, () => ["seek", ...Object.keys(actions)])
@@ -142,6 +129,5 @@ export async function walkRandomly(driver, parameters) {
       await page.$eval("video", resumePlayback);
     }
   }
-  const [loadCount, mediaEvents] = await page.evaluate(() => [window.loadCount, window.mediaEvents]);
-  assert.equal(loadCount, 1, ["the player had to start anew", ...mediaEvents].join("\n"));
+  assert.equal(await page.evaluate(() => window.loadCount), 1, "the player had to start anew");
 }
