@@ -82,6 +82,23 @@ difference is the piece cache, which any download fills; we take the rest for fr
 allocated between the import's temporary objects. The backlog costs 15% of a core while it lasts. Periodic checks and the scrub
 cost 4 to 6% for good, with 3,300 films and 50,000 files per host.
 
+### The last megabytes
+
+`test_large_import.py` allows 1 MB more private memory after adding 1,000 magnet links than after a restart. tcmalloc's statistics show where the
+rest is. Each row is one run at a load average above 100, in MB; the caches are those after the import, in MiB.
+
+| Version | After the import | After a restart | Difference | Thread caches | Transfer cache | Partly used spans |
+|---|---|---|---|---|---|---|
+| Free pages are returned once a minute (two runs) | 22.9, 22.7 | 18.5, 18.1 | 4.3, 4.6 | 4.5 | 2.9 | 0.8 |
+| And the loop and idle blocking threads give up their caches, every 5 s | 20.4 | 18.1 | 2.2 | 0.9 | 3.3 | 1.1 |
+| And the transfer cache is emptied, once a minute | 19.3 | 17.4 | 1.9 | 1.0 | 1.5 | 1.8 |
+| Both every 5 s | 17.9 | 16.6 | 1.3 | 0.8 | 1.0 | 1.2 |
+
+tcmalloc 2.10 has no call that empties the transfer cache. The experiment allocated its objects, and freed each into a new thread cache, which returns
+a single object to its span. Even with empty caches, 0.4 MB more is allocated, and the spans that the import has left partly used hold 0.5 MB more.
+That sum is the test's limit, so no flush passes it reliably; it would take a compacting heap. We kept none of this. It depends on the allocator's
+internals, and takes the event loop's cache away every 5 s, for 5 MB.
+
 ## The import during `evening-peak`
 
 Six four-core machines, in the order: without, with (seed 9401), with, without (9402). [The figures](../docs/scaling.md#a-catalogue-of-10000-films)

@@ -113,6 +113,13 @@ torrent on the film's likely owners.
 A tree as people keep it showed what the names lacked: an episode without a season in `Season 2` collided with that of `Season 1`, editions in one
 directory lost their poster, and all daily episodes of a year had one title. `CD1` and `CD2` are episodes and not one film, because only the parts of a DVD can be joined bytewise.
 
+A second tree found films that were taken for episodes. Any number that could be an episode's kept a release name from getting its year, so
+`300.2006.720p` had none, and `Star.Wars.Episode.3.Title.2005` joined a series. Now a bare year after the number makes a film, unless the number has a season or
+an `E`, or the year directly follows `Episode 3`. The price: `01.Pilot.2004` outside a season's directory is a film, as `01 Pilot (2004)` always was.
+
+A v1 pack of three episodes of equal size was added twice. Local files are found by size, with the film's own first, so the neighbour's part of a shared piece was read from
+the film's own video. Preferring equal names everywhere would break a library whose files have been renumbered, so only neighbours are found by name first.
+
 ## Damage in a backup's own files
 
 A line with a flipped bit is often still JSON, and a list that is cut at a line's end has no invalid line at all. So a checksum for each line would not do,
@@ -127,3 +134,6 @@ Since a fleet never forgets a film or a member's revocation, a backup instead re
 That was not enough. A fleet into which the same files had been added again passed the check, and its backup dropped a removed
 device's revocation. So the members' fields and the other revocations are merged too. And the removal with which `add` cleans up
 after a film that does not fit made a later restore skip that film; an upload that never finished now counts as no history.
+
+A film that is removed during a backup is in its catalogue without files, so the backup repeats, at most five times. A stale fifth pass exited with 0, and only a restore would have
+shown that. It now fails.
