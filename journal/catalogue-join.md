@@ -181,7 +181,8 @@ The estimate had been 900 lines fewer in all. The ordering rules did go, but the
 import, the fleet id, and the write path of the rolling upgrade. The whole is about 800 lines larger. With the later fixes and the films' summaries, the same
 files have 5,400 lines against 4,531. Each remaining special case has a test of an operator's history, and we found none to delete.
 A second full reading removed about 50 lines: two copies of a parallel call, and a function that only a test used. The incremental roster and the exchange
-of single entries added as many. The target of fewer lines than before is missed: it would take giving up the rolling upgrade, the imports or the trash.
+of single entries added as many. A third reading removed 50 more: two lists of an addition's torrents, two loops that converted shards, and functions with one
+caller. A search for copies of three or more lines finds only declarations. The target of fewer lines than before is missed: it would take giving up the rolling upgrade, the imports or the trash.
 
 ## Promises and cases that changed
 

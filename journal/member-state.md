@@ -26,6 +26,10 @@ write 25 members' records 15 times a minute, so writes go to one journal file, w
 Fields are last-writer-wins registers, so a write needs no read and a stale read destroys nothing. A host whose clock is an hour ahead would hide
 all writes for that hour. Replicas therefore return the timestamp that they hold, and a writer that sees one from its own future writes again above it.
 
+A fault run stopped two of three hosts, and the third confirmed a new device alone. It was then killed, and the two others answered 404 until it
+returned. A host that stops has left the fleet, and nothing tells a restart from a shrinking. Requiring two copies while the peak size of the last day is above one
+would refuse every write during each restart in a fleet of two, and for a day after a fleet has shrunk to one. We kept the single copy.
+
 ## Finding a shard after the fleet has changed
 
 When 12 hosts become 24, one shard in eight has three new hosts. A majority read would then say that a member has no position and that a URL does not exist.
