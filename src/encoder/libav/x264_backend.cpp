@@ -60,8 +60,8 @@ class X264FilmEncoder final : public FilmEncoder {
     if (own.is_transcode()) {
       require_transcodable_video();
     }
-    // Only a transcode is made from bytes that are not verified yet.
-    cache_.set_reads_in_bulk(!own.is_transcode());
+    // Only a transcode whose source is incomplete is made from bytes that are not verified yet.
+    cache_.set_reads_in_bulk(!own.is_transcode() || monitor.needs_fragments());
     if (own.kind == RenditionKind::video || (own.kind == RenditionKind::audio && !layout_.get_track(own).file_index)) {
       const std::int64_t begin = find_first_needed_offset(index, renditions);
       cache_.prefetch_range(begin, range.end - begin);

@@ -52,6 +52,30 @@ TEST(KeyframeIntervalTest, ConsecutiveSegmentsReadItOnce) {
   }
 }
 
+TEST(KeyframeIntervalTest, ATranscodeReadsInBulkOnlyIfItsSourceIsComplete) {
+  struct StreamingMonitor : EncodeMonitor {
+    bool needs_fragments() const override { return true; }
+  };
+  const FilmWorkspace workspace;
+  IndexedFilm film(
+      workspace.generate_film({.video_options = "-c:v libx264 -preset superfast -qp 5 -g 200 -sc_threshold 0",
+                               .video_filter = "noise=alls=9:allf=t",
+                               .duration_s = 6}));
+  const auto get_mean_read_size = [&film](auto monitor) {
+    RecordingReader reader(film.source);
+    std::int64_t read_count = 0;
+    reader.get_read_limit = [&read_count] {
+      ++read_count;
+      return SIZE_MAX;
+    };
+    film.backend->open_film(film.media, reader)
+        ->encode_segment(SegmentIndex(1), {audio_rendition, video_rendition}, monitor);
+    return count_bytes(reader.read_bytes) / read_count;
+  };
+  EXPECT_LE(get_mean_read_size(EncodeMonitor()), BlockCache::block_size);
+  EXPECT_GT(get_mean_read_size(StreamingMonitor()), 10 * BlockCache::block_size);
+}
+
 TEST(KeyframeIntervalTest, ViewersWhoTakeTurnsReadLittleMoreThanTheirSegmentsOfSource) {
   const FilmWorkspace workspace;
   workspace.generate_film({.video_options = "-c:v libx264 -preset superfast -qp 5 -g 300 -sc_threshold 0",
