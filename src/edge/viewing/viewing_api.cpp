@@ -172,6 +172,8 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
     statement.state = PlaybackState::paused;
   }
 
+  // The probes, the index and the owner's seek point each take a round trip between sites.
+  const Future<HostAssignment> pending_assignment = start_task(loop_, assigner_.assign_hosts(film_id));
   if (body.contains("min_s") || body.contains("max_s")) {
     const auto get_bound_s = [&](const std::string& name) {
       constexpr double limit = std::numeric_limits<int>::max();
@@ -193,7 +195,7 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
     reply["is_kept"] = film->was_kept;
   }
 
-  HostAssignment assignment = co_await assigner_.assign_hosts(film_id);
+  HostAssignment assignment = co_await pending_assignment.get();
   if (is_plain) {
     assignment.hosts.resize(1);
   }
