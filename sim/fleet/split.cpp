@@ -14,6 +14,8 @@ namespace ip = boost::asio::ip;
 
 constexpr std::size_t ports_per_host = 2;
 constexpr std::size_t viewer_group_size = 50;
+/// With more client machines than this, the first runs only etcd.
+constexpr std::size_t max_clients_beside_etcd = 8;
 
 }  // namespace
 
@@ -49,7 +51,8 @@ bool Split::runs_viewer(std::size_t film_index, std::size_t index_in_film) const
 }
 
 bool Split::runs_client(std::size_t number) const {
-  return !is_enabled() || host_machines.size() + number % client_machines.size() == part_index;
+  const std::size_t first = client_machines.size() > max_clients_beside_etcd ? 1 : 0;
+  return !is_enabled() || host_machines.size() + first + number % (client_machines.size() - first) == part_index;
 }
 
 std::string Split::resolve_local_address() const {

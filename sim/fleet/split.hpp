@@ -18,7 +18,7 @@ struct Split {
   /// Throws ErrorCode::bad_request unless a fleet of `host_count` hosts can be divided like this.
   void validate(int host_count) const;
 
-  bool runs_etcd() const { return runs_client(0); }
+  bool runs_etcd() const { return part_index == host_machines.size(); }
   bool runs_host(std::size_t host_index) const;
   bool runs_swarm(std::size_t film_index) const { return runs_client(film_index); }
   /// A film's first viewers run beside its swarm, and further ones are spread over the client machines.
