@@ -4,9 +4,13 @@ import json
 
 from harness.simulator import run_simulator
 
+# The checker judges these by delays of 2 s, which hosts exceed when they lack CPU time.
+# tests/unit/coordination/site_fault_test.cpp checks both, and the length of each wait, in virtual time.
+TIMED_VIOLATIONS = ("starved", "placement_changed")
+
 
 def run_workload(directory, duration_s, faults):
-    """Return the summary and the events of a run without violations, in which viewers seek in kept films."""
+    """Return the summary and the events of a run without wrong answers, in which viewers seek in kept films."""
     swarm = {"peer_count": 20, "throughput_ratio": 20}
     films = [
         {
@@ -30,10 +34,17 @@ def run_workload(directory, duration_s, faults):
     path.write_text(json.dumps(workload | {"viewers": viewers, "faults": faults}))
     # As by default, workers start before the viewers do. On a busy machine a start takes seconds.
     options = ["--scaled", "--set", "encoder.prestart_workers=true", "--work-dir", directory]
-    run_simulator("bench", path, *options, "--output-dir", output_directory)
+    run_simulator("bench", path, *options, "--output-dir", output_directory, exit_codes=(0, 1))
     summary = json.loads((output_directory / "summary.json").read_text())
-    assert summary["unserved_count"] == 0
+    violations = {name for name, count in summary["violations"].items() if count > 0}
+    assert violations <= set(TIMED_VIOLATIONS), summary["violation_examples"]
+    assert not {"swarm_unavailable", "not_found", "internal"} & set(summary["request_error_counts"])
     events = [json.loads(line) for line in (output_directory / "history.jsonl").read_text().splitlines()]
+    # Each seek follows the start of the faults, and has 8 s until the next one cancels it.
+    served_seeks = [
+        event for event in events if event["event"] == "wait" and event["kind"] == "seek" and event["is_served"]
+    ]
+    assert {seek["viewer_id"] for seek in served_seeks} == {viewer["id"] for viewer in viewers}
     return summary, events
 
 

@@ -26,9 +26,10 @@ def make_seek(at_s, position_s):
     return {"at_s": at_s, "type": "seek", "position_s": position_s}
 
 
-def run_workload(directory, host_count, film, viewers, faults=()):
+def run_workload(directory, host_count, film, viewers, faults=(), site_count=1):
     """Return the summary of 25 s."""
-    workload = {"name": "slow", "seed": 1, "duration_s": 25, "hosts": {"count": host_count}, "films": [film]}
+    hosts = {"count": host_count, "site_count": site_count}
+    workload = {"name": "slow", "seed": 1, "duration_s": 25, "hosts": hosts, "films": [film]}
     path = directory / "workload.json"
     path.write_text(json.dumps(workload | {"viewers": viewers, "faults": list(faults)}))
     options = ["--scaled", "--byte-divisor", "16", "--peer-divisor", "4", "--work-dir", directory / "work"]
@@ -66,6 +67,25 @@ def test_admitted_viewers_do_not_stall_when_most_encoders_fail(tmp_path):
     viewers = [make_viewer(index, 150 * index, "1080p") for index in range(7)]
     faults = [{"at_s": 4, "type": "kill_host", "host": host} for host in (0, 1)]
     assert run_workload(tmp_path, 3, film, viewers, faults)["stall_ratio"] == 0
+
+
+def run_stock_seek_after_site_loss(directory):
+    """Return the summary of a stock player of `source` that seeks just after its host's site has gone silent."""
+    viewer = make_viewer(0, 0, "source", make_seek(7, 600)) | {"player": "stock", "entry_host": 0}
+    faults = [{"at_s": 6, "type": "stop_site", "site": 0}]
+    # A link lists only the transcodes whose bit rate is below that of the scaled source.
+    film = make_film(is_kept=True, has_source_rendition=True, size_bytes=6_000_000_000)
+    return run_workload(directory, 3, film, [viewer], faults, site_count=3)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the player tries another host only after its timeout of 10 s")
+def test_stock_seek_ends_in_time_after_the_loss_of_its_site(tmp_path):
+    assert run_stock_seek_after_site_loss(tmp_path)["waits"]["all"]["max_s"] < PROMISED_WAIT_S
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the player takes the silence for a slow link, and requests 360p")
+def test_stock_player_of_source_needs_no_encoder_after_the_loss_of_its_site(tmp_path):
+    assert run_stock_seek_after_site_loss(tmp_path)["encoder"]["start_count"] == 0
 
 
 def test_shared_run_moves_to_an_idle_host_when_one_viewer_speeds_up(environment, tmp_path):
