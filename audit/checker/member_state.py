@@ -12,10 +12,22 @@ from audit.records import Json
 # From a host's return until the others call it again, and from the loss of a disk until its shards have new copies.
 RECONNECTION_S = 5
 REPAIR_S = 20
+WRITE_TIMEOUT_S = 3
+
+
+def find_only_host(history: History, write_time: float) -> tuple[str | None, float]:
+    """Return the one host that was not stopped or retiring at write_time, if any, and when the first other returned."""
+    # A host learns of another's return only through etcd.
+    faults = history.list_faults(write_time - RECONNECTION_S, write_time)
+    start = min([write_time, *(fault["start"] for fault in faults if fault["kind"] == "etcd")]) - RECONNECTION_S
+    faults = history.list_faults(start, write_time + WRITE_TIMEOUT_S)
+    return_times = {fault["host"]: fault["time"] for fault in faults if fault["kind"] in ("terminate", "retire")}
+    hosts = {record["host"] for record in history.list_records("host")} - return_times.keys()
+    return (hosts.pop(), min(return_times.values())) if len(hosts) == 1 and return_times else (None, 0)
 
 
 def may_be_lost(history: History, write_time: float, read: Json) -> bool:
-    """Return whether two sites can have lacked what was written at write_time, during read or for good."""
+    """Return whether all copies of what was written at write_time can have been missing, during read or for good."""
     sites = {
         record["host"]: record["host"] if record["site"] is None else record["site"]
         for record in history.list_records("host")
@@ -35,6 +47,12 @@ def may_be_lost(history: History, write_time: float, read: Json) -> bool:
             absent_sites |= {sites[host] for host in fault["hosts"]}
         if fault["kind"] in (*OUTAGE_FAULTS, "slow_cpu"):
             absent_sites.add(sites[fault["host"]])
+    only_host, return_time = find_only_host(history, write_time)
+    if only_host and (
+        sites[only_host] in absent_sites
+        or any(loss["host"] == only_host and loss["start"] < return_time + REPAIR_S for loss in losses)
+    ):
+        return True
     return len(absent_sites) > 1 or any(
         sites[first["host"]] != sites[second["host"]]
         and max(first["start"], second["start"]) < min(first["time"], second["time"]) + REPAIR_S

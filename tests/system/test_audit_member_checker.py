@@ -41,6 +41,11 @@ def make_disk_losses(*times):
     return [make_fault(time, kind="empty_disk", host=host) for time, host in zip(times, "bc")]
 
 
+def make_stops(hosts):
+    """These hosts are stopped during the write of make_stale_read()."""
+    return [make_fault(105, start=95, kind="terminate", host=host) for host in hosts]
+
+
 def make_removal_in_minority(status, hosts="b"):
     partition = make_fault(110, start=99, kind="partition", hosts=list(hosts))
     return [REMOVAL | {"host": "b", "status": status}, partition, make_request(106, **DEVICE)]
@@ -109,6 +114,9 @@ def make_upload(hosts="ab", second_output="film", failure=None):
         ("confirmed_position_lost", make_stale_read(make_fault(190.5, kind="partition", hosts=["b"]))),
         ("confirmed_position_lost", make_stale_read(*SITES, make_fault(190.5, kind="partition", hosts=["a"]))),
         ("revoked_access_served", make_removal_in_minority(202, hosts="ab")),
+        ("confirmed_position_lost", make_stale_read(*make_stops("ac"))),
+        ("confirmed_position_lost", make_stale_read(*make_stops("a"), *make_disk_losses(110))),
+        ("confirmed_position_lost", make_stale_read(*make_stops("ac"), *make_disk_losses(130))),
         ("position_never_written", [make_read(99, 1), make_write(100, 1)]),
         ("revoked_access_served", [REMOVAL, make_request(106, **DEVICE)]),
         ("revoked_access_served", [REMOVAL, make_request(106, status=302, **DEVICE)]),
@@ -145,6 +153,8 @@ def test_removal_of_a_device_must_not_end_another():
         [make_write(100, 1, **REFUSAL), make_read(101, 0), make_read(102, 1)],
         [REMOVAL, make_request(104, **DEVICE), make_request(106, status=401, **DEVICE)],
         make_removal_in_minority(202),
+        make_stale_read(*make_stops("ac"), *make_disk_losses(110)),
+        make_stale_read(*make_stops("ac"), make_fault(190.5, host="b")),
         [make_pairing_step(100), make_pairing_step(101, status=404)],
         [make_pairing_step(100, status=404), make_fault(99.5)],
         make_streams(100, 105, 105, refused_index=0),
