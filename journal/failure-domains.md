@@ -117,13 +117,47 @@ A test in virtual time failed without this.
 
 **That was a real bug, but not this one's cause.** The cold p99 of that run was 40.6 s, with one `starved` violation. With the fix (4fdf6b51), three waits for two films were still unserved, after 65, 44 and 11 s, all refused as
 `swarm_unavailable`. One film had a new owner at 82 s and another at 88 s, both hosts that had just joined. They logged `swarm_unavailable` 7 s later, so both had joined the swarm of a kept film, and the last was still refusing at 223 s.
-From 76 s on, no host logged `source_at_risk` for it. The next step is to keep such a run's history, and to print that owner's `copies`. Two guesses are untested: the survey of the first 16 hosts misses the old holders, or
-only the `LibrarySource` lacks them.
+From 76 s on, no host logged `source_at_risk` for it. Two guesses were that the survey of the first 16 hosts misses the old holders, or that only the `LibrarySource` lacks them.
+
+The first is too rare: all three holders drop out of the first 16 for about one film in 30,000. The missing `source_at_risk` says that the library's view was right, so the source did not use it, and only a
+source without metainfo does that. A doubling of 48 hosts, with the logs kept, showed how it gets there. Three of the 48 new hosts joined a swarm. One did so 85 ms after it had registered, when it knew 16 of 53 hosts, and another logged `swarm_unavailable` as early.
+
+1. A host registers before it reads the list of hosts, because a cold start needs registered relays. Other hosts hand it films from that moment on.
+2. It looks for the torrent on the hosts that it knows, finds none, and gets the magnet link from etcd. It misses the film's index in the same way, and begins to index it again.
+3. Only a change of the film's record reloaded the torrent. So the source stayed in the dead swarm for as long as the film was watched.
+
+The logs do not show step 2 directly; a test in virtual time shows each of 1 and 3.
+
+| Option | Verdict |
+|---|---|
+| Read the list before registering | At a cold start nobody is registered, so every host would read all of etcd |
+| Copy the list from a relay first | Doubles the relays' work at a cold start |
+| Refuse films until the list is read | Edges already route to the new host, and would retry with a backoff. It covers neither indexing nor remux jobs |
+| **Hold the calls of the library, the owner and the jobs until the list is read** (`GatedRpc`) | They wait 0.1 s, or 1.1 s on an overloaded machine. A host with a snapshot holds nothing |
+| **Reload the torrent of a source that has only a magnet link** | Needed as well: a partition gives the same fallback |
+
+Both resets of the backoff stay. Each has a test that fails without it.
 
 ### Moves after a site's return
 
 Six outages had 25 `placement_changed` violations: none in seeds 4801 and 4802, 12 in the next two and 13 in the last two. The two that were printed are moves at 157.1 s, on two owners, off two hosts that were "unreachable".
-The machine was at least a third idle. The histories were not kept, so it is open whether those hosts were suspected wrongly or had lost their leases when the site's member of etcd resumed.
+
+The delay of 7 s is etcd's request timeout, which pointed away from the failure detector. The simulator pauses the site's member of etcd too. If that is the leader, it resumes believing so, finds every lease expired, and asks the new leader
+to revoke them. With etcd 3.4.23 alone, three members and 99 leases that were renewed throughout, a leader that had been paused for 18 s revoked all 99 within a second of resuming, in one of three rounds.
+Each host registers again at once, but in between the others had dropped it.
+
+| Option | Verdict |
+|---|---|
+| Require a later etcd | Debian ships this one |
+| Keep a departed host while it answers pings | A host pings only a few others, so the views, and with them the owners, would differ |
+| Wait a second lease before any removal | A silent site would stay registered for 18 s, and each host pays a second to discover each dead one |
+| Trust the host's own lease as the sign | etcd revokes 500 at a time, so most of 3,000 hosts would keep theirs |
+| **A grace period of 1 s, plus the relays' delay; a host that registers again within it postpones all removals by a lease** | A real loss counts 1 s later, or 2.2 s among 3,000 hosts. No removal is postponed by more than one lease |
+
+### Stock players
+
+On 1,000 hosts, 495 waits took over 4 s, and most of them 10 to 11 s, in the first 15 s of the outage. Of 24 that were sampled, 23 were in `source`. A stock player sends its request to its silent host and waits for its own timeout, which is 10 s in the simulator;
+no other host knows of that request. Three hosts and one viewer show the same 10.3 s. If the link has a lower variant, the player takes the silence for a slow link, and asks the next host for an unsaved transcode.
 
 ### Halving
 

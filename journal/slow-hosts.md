@@ -41,6 +41,22 @@ a busy machine never, while its peers changed their suspicion of it 3,000 times.
 The review found a third fault: the delay that is subtracted from a call's latency left out the thread's own CPU time. So a host that was merely busy, such as a premiere's owner, could blame its network. The whole
 delay now counts, and a loop that is over 20 ms late gives no sample of the network.
 
+### Taking films back
+
+On 300 and 1,000 hosts, machines that lost up to 60% of their time to their hypervisors made hosts report themselves slow, at 21 to 112 ms. The reports were true, and the threshold cannot rise much: a host that runs for 5 ms of each 100 is
+45 ms late on average. Such a host takes its films back when it recovers. The encoders keep their work, but the new owner creates the runs anew, and logged them with the cause `open`.
+
+| Option | Verdict |
+|---|---|
+| The film stays with its present owner while it is watched | The library, the encoder hosts and each new edge find the owner by its rank, so the film would have two |
+| The handover carries playheads, saved segments and runs | No run would change. Not built: it adds a second way to build all of an owner's state, beside the one after a crash |
+| The owner infers a takeover from a statement's age | A slow open looks the same |
+| **An edge marks the batch that follows a change of the owner's session, and the cause is `takeover`** | Exact, and true for a join and a crash too |
+
+The checker excuses such a takeover only if the slowness began before the workload. A host that steps aside during it without an injected fault still violates P4, so a detector that flaps is still caught.
+
+A wrong guess: an idle host among busy peers might blame its network, because its calls wait for their loops. A test showed that it does not, since such peers report no network latency to compare with.
+
 ## Hedging
 
 Detection takes six comparisons. Until then a slow disk would delay every new segment, since none is served before it is durable. Serving it earlier would break P2, so after
@@ -74,6 +90,9 @@ A hedge comes up to seconds after the statement that began the wait, so both che
 | `starved` | The later copy of a hedged segment counted as the time at which it was ready |
 | `over_budget` | The pid of a restarted host was reused by a host of another fleet |
 | `starved` for 2.16 s, once in 108 runs | The open alone took 0.8 s, and each further step 0.2 to 0.7 s, for lack of CPU time. Nothing was changed for it |
+
+With eight runs at once on two cores, at a load average of 150 to 250, 4 of 64 runs failed. Two were `starved` for 2.0 and 2.9 s, with 0.2 to 0.9 s for each step, one had a takeover after a starved host had failed its self-check, and one an open of over 8 s.
+The simulator's own lag was under 0.1 s in the first three, so it cannot tell such runs apart. These limits are now asserted in virtual time (`site_fault_test.cpp`), and the system test asserts state.
 
 The test starts its workers in advance, as a host does by default. A start on demand takes 0.2 s, and over 1 s at such a load.
 
