@@ -146,7 +146,10 @@ std::optional<TimePoint> LinkPolicy::find_idle_time() const {
   if (playhead_.state != PlaybackState::playing) {
     return std::nullopt;
   }
-  return stated_at_ + from_seconds(std::max(latest_->end_s - playhead_.position_s, 0.0)) + idle_margin;
+  // The clock may have passed an entry while its request was held, and the player has yet to receive and play that.
+  return std::max(stated_at_ + from_seconds(std::max(latest_->end_s - playhead_.position_s, 0.0)),
+                  video_hold_ended_at_ + from_seconds(latest_->end_s - latest_->start_s)) +
+         idle_margin;
 }
 
 Statement LinkPolicy::advance_idle_playhead(TimePoint now) {

@@ -59,6 +59,18 @@ TEST_F(PlainLinkTest, PlayheadPausesWhenThePlayerStopsRequesting) {
   EXPECT_THAT(owner.statements.back(), is_statement(playing, 208));
 }
 
+TEST_F(PlainLinkTest, PlayheadDoesNotPauseAtTheEndOfALongHold) {
+  read_segments(100, 102);
+  const auto held = request_path("360p/102.m4s");
+  cluster.time.advance(6500ms);
+  owner.produced_indexes.insert(102);
+  ASSERT_EQ(get_outcome(wait_for_response(held)), "ok");
+  cluster.time.advance(3s);
+  EXPECT_EQ(owner.statements.back().state, playing);
+  cluster.time.advance(2s);
+  EXPECT_EQ(owner.statements.back().state, paused);
+}
+
 TEST_F(PlainLinkTest, PlayheadStaysWithAHeldRequestUntilItIsAnswered) {
   const auto video = request_path("360p/100.m4s");
   const auto audio = request_path("audio-0/99.m4s");
