@@ -70,8 +70,8 @@ def save_link(film: Path) -> None:
             host, url = start_playhead(environment, film)
             # A preparation decodes the film once for all renditions.
             film_id = host.call_api("GET", "/v1/films")["films"][0]["film_id"]
-            command = [get_binary("playhead"), "prepare", film_id, "--server", host.url, "--rendition"]
-            command += re.findall(r"(?m)^(\d+p)/", send_request("GET", url).text)
+            command = [get_binary("playhead"), "prepare", film_id, "--server", host.url]
+            command += [f"--rendition={name}" for name in re.findall(r"(?m)^(\d+p)/", send_request("GET", url).text)]
             variables = os.environ | {"PLAYHEAD_TOKEN": host.make_token("admin")}
             subprocess.run(command, env=variables, stdout=subprocess.DEVNULL, check=True)
             copy_playlist(url, film.with_suffix(".hls") / "master.m3u8")
