@@ -6,6 +6,9 @@ namespace playhead::sim {
 namespace {
 
 constexpr double expiry_s = 60;
+constexpr double max_heartbeat_error_s = 1;
+/// It bounds the number of a viewing's clock offsets.
+constexpr double clock_resolution_s = 0.05;
 /// From a changed statement until idle preparation of its film must have ended.
 constexpr double statement_delay_s = 3;
 /// A stock player that has requested nothing for this long has paused, left or stalled. A host may conclude that until
@@ -26,7 +29,7 @@ bool is_heartbeat(const Json& previous, const Json& next) {
     return next.at(member).get<double>() - previous.at(member).get<double>();
   };
   const double speed = next.at("state") == "playing" ? next.at("rate").get<double>() : 0;
-  return std::abs(get_change("position_s") - speed * get_change("time")) <= 1;
+  return std::abs(get_change("position_s") - speed * get_change("time")) <= max_heartbeat_error_s;
 }
 
 }  // namespace
@@ -78,6 +81,7 @@ void CauseTracker::observe(const Event& event) {
     viewing.last_statement_time = event.time;
     viewing.inferred_pause_time.reset();
     viewing.record_stock_switch(event);
+    viewing.record_stock_request(event);
     if (!is_heartbeat(viewing.changed_statement, event.fields)) {
       film.record_change(viewing, event.time);
       viewing.changed_statement = event.fields;
@@ -163,6 +167,33 @@ void CauseTracker::Viewing::record_stock_switch(const Event& statement) {
     unfollowed_renditions.clear();
   }
   unfollowed_renditions.insert({changed_statement.at("rendition").get<RenditionId>(), statement.get_track().rendition});
+}
+
+void CauseTracker::Viewing::record_stock_request(const Event& statement) {
+  if (!statement.fields.contains("is_inferred")) {
+    return;
+  }
+  const double offset_s = statement.get<double>("position_s") - statement.time;
+  const auto has_drifted = [offset_s](double other_s) { return std::abs(other_s - offset_s) > max_heartbeat_error_s; };
+  if (std::erase_if(clock_offsets_s, has_drifted) > 0) {
+    drift_time = statement.time;
+  }
+  if (std::ranges::none_of(clock_offsets_s,
+                           [offset_s](double other_s) { return std::abs(other_s - offset_s) < clock_resolution_s; })) {
+    clock_offsets_s.push_back(offset_s);
+  }
+}
+
+bool CauseTracker::attribute_to_drift(const Event& change, double window_s) {
+  Film& film = films_[change.get_film()];
+  const auto found = film.viewings.find(change.fields.value("viewer", ""));
+  if (found == film.viewings.end() || change.time - found->second.drift_time.value_or(-infinite_time) > window_s ||
+      found->second.changed_statement.at("rendition") != change.get("rendition")) {
+    return false;
+  }
+  double& change_time = film.change_times[change.get_track().rendition];
+  change_time = std::max(change_time, *found->second.drift_time);
+  return true;
 }
 
 bool CauseTracker::attribute_to_delayed_switch(const Event& change) {

@@ -27,6 +27,9 @@ class CauseTracker {
   /// Returns whether `change` follows the latest switch of the stock player that it names. A host delays a switch while
   /// the player reads saved segments, and follows it once. That counts as a changed statement at the time of `change`.
   bool attribute_to_delayed_switch(const Event& change);
+  /// Returns whether the stock player that `change` names has requested, in the `window_s` before it, over 1 s earlier
+  /// or later than a clock that its host may have started at a previous request. That counts as a changed statement.
+  bool attribute_to_drift(const Event& change, double window_s);
   /// A run that `change` creates in a stock player's current rendition shows that its host has followed its switch.
   void record_followed_switch(const Event& change);
   /// Returns whether a host may have inferred the pause of a stock player of `track` in the `window_s` before `time`.
@@ -50,6 +53,7 @@ class CauseTracker {
     bool is_expiring(double time) const;
     /// Call it before `statement` becomes `changed_statement`.
     void record_stock_switch(const Event& statement);
+    void record_stock_request(const Event& statement);
     bool has_inferred_pause(const RenditionId& rendition, double time, double window_s) const;
 
     Json changed_statement;
@@ -61,6 +65,10 @@ class CauseTracker {
     /// The renditions among which a stock player has switched since its host must have followed it.
     std::set<RenditionId> unfollowed_renditions;
     double switch_time = 0;
+    /// The position minus the time of each request of a stock player, unless a later one has deviated from it.
+    std::vector<double> clock_offsets_s;
+    /// The time of the latest such deviation.
+    std::optional<double> drift_time;
     bool has_failed_statement = false;
     bool is_closed = false;
     /// The host that has refused the close, and so repeats it unless it is killed.

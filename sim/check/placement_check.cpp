@@ -240,7 +240,8 @@ class PlacementCheck : public Observer {
         throttlings_.attribute_change(event, causes_.has_waiting_viewer(event.get_track()), plan_delay_s) ||
         attribute_hedge(event) || has_logged_viewer_cause(event, context) || is_part_of_dispatch(event) ||
         (event.get("cause") == "statement" &&
-         (causes_.attribute_to_silence(event, plan_delay_s) || causes_.attribute_to_delayed_switch(event)));
+         (causes_.attribute_to_silence(event, plan_delay_s) || causes_.attribute_to_drift(event, plan_delay_s) ||
+          causes_.attribute_to_delayed_switch(event)));
     if (has_viewer_cause && event.get("cause") == "statement") {
       causes_.record_followed_switch(event);
     }

@@ -78,6 +78,31 @@ TEST_F(PlacementTest, AStockPlayersSteadyRequestsAreNoCause) {
   expect_violation("the logged cause did not occur");
 }
 
+/// At 18 s, the player is 1.1 s behind its request of 12 s, but only 0.5 s behind its changed statement of 14 s.
+struct StockDriftTest : PlacementTest {
+  void add_requests(const std::string& viewer = "key") {
+    int time = 10;
+    for (const double lag_s : {0.0, 0.6, 1.2, 1.2, 1.7, 1.7, 1.7, 1.7}) {
+      add_statement(time, {{"viewer", viewer}, {"position_s", 30 + time - lag_s}, {"is_inferred", true}});
+      time += 2;
+    }
+  }
+};
+
+TEST_F(StockDriftTest, IsACauseOnlyWhenItExceedsTheToleranceSinceAnyRequest) {
+  add_requests();
+  add_placement(18.1, {{"cause", "statement"}});
+  add_placement(22.1, {{"cause", "statement"}});
+  expect_violation("the logged cause did not occur");
+  EXPECT_EQ(compute_summary().at("violation_examples").at(0).at("evidence").at("time"), 22.1);
+}
+
+TEST_F(StockDriftTest, IsNoCauseOfAnotherViewersChange) {
+  add_requests("stock");
+  add_placement(18.1, {{"cause", "statement"}});
+  expect_violation("the logged cause did not occur");
+}
+
 struct StockSwitchTest : PlacementTest {
   /// The player switches to 720p at 10 s, and requests steadily until `end_time`.
   void add_requests(int begin_time, int end_time) {
