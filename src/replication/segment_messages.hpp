@@ -47,8 +47,10 @@ struct SegmentHeader {
   std::optional<HostId> redirect;
   /// After a miss, whether the callee may have a file that it cannot read.
   bool may_be_unreadable = false;
+  /// No host is known to have saved the payload, so the caller must save it before anybody else gets it.
+  bool is_unsaved = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentHeader, checksum, redirect, may_be_unreadable)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SegmentHeader, checksum, redirect, may_be_unreadable, is_unsaved)
 
 using SegmentReply = WithPayload<SegmentHeader>;
 

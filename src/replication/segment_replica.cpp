@@ -220,6 +220,7 @@ Task<bool> SegmentReplica::transfer_copy(HostId provider, SegmentKey key, bool i
   // A viewer's fetch must not wait for a copy that is paced.
   const std::optional<SiteImports::Import> import =
       is_import && is_urgent ? std::optional(imports_.begin_import(key)) : std::nullopt;
+  bool is_unsaved = false;
   if (!segment) {
     const auto reply =
         co_await hosts_.try_call(provider, copy_method, {key, is_urgent}, {copy_timeout, {}, TrafficClass::background});
@@ -227,10 +228,11 @@ Task<bool> SegmentReplica::transfer_copy(HostId provider, SegmentKey key, bool i
     if (!reply || !reply->body.checksum || !needs_copy(key)) {
       co_return reply.has_value();
     }
+    is_unsaved = reply->body.is_unsaved;
     segment = co_await receive_segment(loop_, key, *reply);
   }
   if (import) {
-    import->segment.set_value(segment);
+    import->segment.set_value(is_unsaved ? std::nullopt : segment);
   }
   co_return segment&& co_await save_copy(key, *segment, is_urgent);
 }
@@ -259,7 +261,9 @@ Task<SegmentReply> SegmentReplica::serve_copy(SegmentKey key, bool is_urgent, Rp
     co_return reply.value_or(SegmentReply());
   }
   if (const auto unsaved = unsaved_segments_.find(key); unsaved != unsaved_segments_.end()) {
-    co_return send_segment(key, unsaved->second, context.caller);
+    SegmentReply reply = send_segment(key, unsaved->second, context.caller);
+    reply.body.is_unsaved = true;
+    co_return reply;
   }
   const Subscription lock = is_urgent ? Subscription() : co_await sender_mutex_.acquire();
   // Reading the store keeps repair out of the cache.

@@ -2,12 +2,15 @@
 #include <ranges>
 
 #include "cluster/membership/host_directory.hpp"
+#include "store/segment_store.hpp"
 #include "unit/cluster/site_network.hpp"
 
 namespace playhead {
 namespace {
 
 constexpr int host_count = 12;
+
+Task<> wait_for_barrier(Future<> barrier, FilmId /*film*/) { co_await barrier.get(); }
 
 struct SiteSegmentsTest : testing::Test, TestFleet {
   SiteSegmentsTest() { site_count = 3; }
@@ -75,6 +78,32 @@ TEST_F(SiteSegmentsTest, ASegmentEntersEachSiteOnceHoweverManyHostsWantItAndWhen
     EXPECT_EQ(list_copy_sites(key).count(1), 1);
     EXPECT_EQ(list_copy_sites(key).count(2), 1);
   }
+}
+
+TEST_F(SiteSegmentsTest, NoHostServesASegmentWhileItsSaveAndTheHedgedCopiesArePending) {
+  start_hosts(host_count);
+  set_site_round_trip(*this, 20ms);
+  std::vector<Future<>> barriers;
+  for (auto& [number, host] : hosts) {
+    host.storage.get_segment_store().set_write_barrier(
+        std::bind_front(&wait_for_barrier, barriers.emplace_back(host.loop)));
+  }
+  const SegmentKey key = make_test_key(0);
+  const Future<> published = start_task(get_host(0).loop, get_host(0).segments.publish(key, make_test_bytes(key)));
+  std::vector<Future<std::optional<Bytes>>> fetches;
+  for (int step = 0; step < 100; ++step, time.advance(20ms)) {
+    for (auto& [number, host] : hosts) {
+      fetches.push_back(start_task(host.loop, host.segments.fetch(key, {})));
+    }
+  }
+  ASSERT_FALSE(published.is_ready());
+  EXPECT_GT(count_payloads(), 0);
+  EXPECT_EQ(std::ranges::count_if(fetches, [](const auto& fetch) { return fetch.is_ready() && fetch.get_result(); }),
+            0);
+
+  std::ranges::for_each(barriers, [](const Future<>& barrier) { barrier.set_value(); });
+  time.advance(5s);
+  EXPECT_TRUE(fetch_segment(1, key));
 }
 
 TEST_F(SiteSegmentsTest, ASiteThatHasFetchedASegmentServesItWithoutTheOthers) {
