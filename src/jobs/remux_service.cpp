@@ -24,6 +24,13 @@ bool is_made_on_request(const FilmRecord& film, const RenditionId& rendition) {
   return film.was_kept && track != nullptr && (track->is_copy() || track->is_alternate_audio());
 }
 
+double estimate_segment_size(const FilmRecord& film, const RenditionId& rendition) {
+  // A record's timeline has no cuts.
+  const Timeline& timeline = film.info.timeline;
+  return static_cast<double>(film.info.get_rendition(rendition).bits_per_second) / 8 * timeline.get_duration_s() /
+         static_cast<double>(timeline.get_segment_count());
+}
+
 RemuxService::RemuxService(Rpc& rpc, Catalogue& catalogue, SegmentJobQueue& queue, double film_bits_per_second)
     : rpc_(rpc),
       catalogue_(catalogue),
@@ -38,7 +45,15 @@ RemuxService::RemuxService(Rpc& rpc, Catalogue& catalogue, SegmentJobQueue& queu
   rpc.register_method(make_unsaved_segment_method, std::bind_front(&RemuxService::handle_request, this));
 }
 
-Task<Bytes> RemuxService::handle_request(UnsavedSegmentRequest request, RpcContext context) {
+Task<UnsavedSegmentPart> RemuxService::handle_request(UnsavedSegmentRequest request, RpcContext context) {
+  const Bytes segment = co_await make_segment(request, context);
+  const std::int64_t size = std::ssize(segment);
+  const ByteRange part = request.range.intersect({0, size});
+  co_return part.size() == size ? UnsavedSegmentPart{std::nullopt, segment}
+                                : UnsavedSegmentPart{size, segment.slice(std::min(part.begin, size), part.size())};
+}
+
+Task<Bytes> RemuxService::make_segment(const UnsavedSegmentRequest& request, const RpcContext& context) {
   const SegmentKey key = request.key;
   const auto film = catalogue_.find_film(key.track.film);
   if (!film || film->get_track_profile() != key.track.profile || !is_made_on_request(*film, key.track.rendition) ||
@@ -48,7 +63,7 @@ Task<Bytes> RemuxService::handle_request(UnsavedSegmentRequest request, RpcConte
   }
   const bool is_remote = context.caller != rpc_.get_local_host();
   if (is_remote) {
-    charge_link(*film, key);
+    charge_link(*film, request);
   }
   if (film->info.get_rendition(key.track.rendition).is_copied_audio) {
     played_audio_.insert(key.track);
@@ -111,17 +126,16 @@ std::shared_ptr<RemuxService::PendingJob> RemuxService::start_job(const FilmReco
   return pending;
 }
 
-void RemuxService::charge_link(const FilmRecord& film, const SegmentKey& key) {
+void RemuxService::charge_link(const FilmRecord& film, const UnsavedSegmentRequest& request) {
   const TimePoint now = rpc_.get_loop().now();
   const TimePoint end_time = std::max(send_end_times_.find(film.id).value_or(now), now);
   if (end_time > now + burst_duration) {
     throw Error(ErrorCode::over_capacity, fmt::format("film {} has its share of this host's link", film.id));
   }
-  // A record's timeline has no cuts, so this is the mean duration.
-  const Timeline& timeline = film.info.timeline;
-  const double bit_count = static_cast<double>(film.info.get_rendition(key.track.rendition).bits_per_second) *
-                           timeline.get_duration_s() / static_cast<double>(timeline.get_segment_count());
-  send_end_times_.insert(film.id, end_time + from_seconds(bit_count / film_bits_per_second_), 1);
+  if (request.range.end == UnsavedSegmentRequest::no_end) {
+    const double bit_count = 8 * estimate_segment_size(film, request.key.track.rendition);
+    send_end_times_.insert(film.id, end_time + from_seconds(bit_count / film_bits_per_second_), 1);
+  }
 }
 
 Task<RenditionBytes> RemuxService::run_job(SegmentJob job, std::vector<SegmentKey> keys, std::stop_token stop) {

@@ -10,16 +10,26 @@ namespace playhead {
 struct UnsavedSegmentRequest {
   SegmentKey key;
   bool is_viewer_waiting = false;
+  /// The bytes to reply with. It may reach beyond the segment.
+  ByteRange range{0, no_end};
+
+  static constexpr std::int64_t no_end = std::numeric_limits<std::int64_t>::max();
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(UnsavedSegmentRequest, key, is_viewer_waiting)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UnsavedSegmentRequest, key, is_viewer_waiting, range)
+
+/// The body is the segment's size. It is absent if the payload is the whole segment.
+using UnsavedSegmentPart = WithPayload<std::optional<std::int64_t>>;
 
 /// Replies with a segment for which is_made_on_request() holds, made from the library. Throws ErrorCode::over_capacity
 /// if the caller should use saved segments of the film instead, which spread its viewers over the fleet.
-inline constexpr RpcMethod<UnsavedSegmentRequest, Bytes> make_unsaved_segment_method{"jobs.make_unsaved_segment",
-                                                                                     Forwarding::allowed};
+inline constexpr RpcMethod<UnsavedSegmentRequest, UnsavedSegmentPart> make_unsaved_segment_method{
+    "jobs.make_unsaved_segment", Forwarding::allowed};
 
 /// Returns whether the segments of `rendition` cost so little that they are made for each request, and not saved.
 bool is_made_on_request(const FilmRecord& film, const RenditionId& rendition);
+
+/// Returns the mean size in bytes of the segments of `rendition`.
+double estimate_segment_size(const FilmRecord& film, const RenditionId& rendition);
 
 /// Answers `make_unsaved_segment_method` with this host's remux pool. Only a few jobs hold source bytes at a time, so
 /// its memory does not grow with the requests.
@@ -36,9 +46,11 @@ class RemuxService {
     Subscription cancellation;
   };
 
-  Task<Bytes> handle_request(UnsavedSegmentRequest request, RpcContext context);
-  /// Throws ErrorCode::over_capacity if other hosts take more of the film than `film_bits_per_second_`.
-  void charge_link(const FilmRecord& film, const SegmentKey& key);
+  Task<UnsavedSegmentPart> handle_request(UnsavedSegmentRequest request, RpcContext context);
+  Task<Bytes> make_segment(const UnsavedSegmentRequest& request, const RpcContext& context);
+  /// Throws ErrorCode::over_capacity if other hosts take more of the film than `film_bits_per_second_`. The request for
+  /// a segment's end pays for all of it.
+  void charge_link(const FilmRecord& film, const UnsavedSegmentRequest& request);
   /// A video job also makes the copied audio that viewers play, because that lies among the same source bytes.
   std::shared_ptr<PendingJob> start_job(const FilmRecord& film, const UnsavedSegmentRequest& request);
   /// `keys` are those of `job` and its companions.

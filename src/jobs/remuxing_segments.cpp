@@ -16,6 +16,8 @@ constexpr Duration received_segment_lifetime = 30s;
 constexpr Duration refusal_lifetime = 10s;
 constexpr Duration demotion_lifetime = 30s;
 constexpr std::size_t received_segment_bytes = 24 << 20;
+/// A link of 100 Mbit/s takes as long for it as one of 1 Gbit/s takes for the rest of a segment in 2160p.
+constexpr std::int64_t head_size = 512 << 10;
 
 }  // namespace
 
@@ -37,8 +39,8 @@ Task<std::optional<Bytes>> RemuxingSegments::fetch(SegmentKey key, FetchOptions 
     }
     std::vector<SearchAttempt<Bytes>> attempts;
     for (const HostId& host : list_remux_hosts(key)) {
-      attempts.emplace_back(std::bind_front(&RemuxingSegments::request_segment, this, host, attempts.empty(),
-                                            UnsavedSegmentRequest{key, options.is_viewer_waiting}));
+      attempts.emplace_back(
+          std::bind_front(&RemuxingSegments::request_segment, this, host, attempts.empty(), key, options));
     }
     if (auto segment = co_await search_with_hedging(rpc_.get_loop(), std::move(attempts), hedge_delay)) {
       co_return segment;
@@ -81,13 +83,18 @@ std::vector<HostId> RemuxingSegments::list_remux_hosts(const SegmentKey& key) {
   return ranked;
 }
 
-Task<std::optional<Bytes>> RemuxingSegments::request_segment(HostId host, bool is_first_host,
-                                                             UnsavedSegmentRequest request, std::stop_token stop) {
-  const SegmentKey& key = request.key;
+Task<std::optional<Bytes>> RemuxingSegments::request_segment(HostId host, bool is_first_host, SegmentKey key,
+                                                             FetchOptions options, std::stop_token stop) {
+  const bool is_remote = host != rpc_.get_local_host();
+  const auto film = is_remote && options.on_head ? catalogue_.find_film(key.track.film) : nullptr;
   try {
-    Bytes segment =
-        co_await rpc_.call(host, make_unsaved_segment_method, request, {request_timeout, stop, TrafficClass::bulk});
-    if (host != rpc_.get_local_host()) {
+    Bytes segment;
+    if (film && should_request(key) && estimate_segment_size(*film, key.track.rendition) > 2 * head_size) {
+      segment = co_await request_in_parts(host, key, options, std::move(stop));
+    } else {
+      segment = (co_await request_part(host, {key, options.is_viewer_waiting}, std::move(stop))).payload;
+    }
+    if (is_remote) {
       received_segments_.insert(key, segment, segment.size());
     }
     co_return segment;
@@ -98,6 +105,35 @@ Task<std::optional<Bytes>> RemuxingSegments::request_segment(HostId host, bool i
     log_debug("unsaved_segment_refused", {{"key", key}, {"host", host}, {"cause", error.to_json()}});
   }
   co_return std::nullopt;
+}
+
+Task<Bytes> RemuxingSegments::request_in_parts(HostId host, SegmentKey key, const FetchOptions& options,
+                                               std::stop_token stop) {
+  const auto start_request = [&](ByteRange range) {
+    return start_task(rpc_.get_loop(), request_part(host, {key, options.is_viewer_waiting, range}, stop));
+  };
+  // The host replies in this order, from one job.
+  const auto head_reply = start_request({0, head_size});
+  const auto rest_reply = start_request({head_size, UnsavedSegmentRequest::no_end});
+  const auto [size, head] = co_await head_reply.get();
+  if (!size) {
+    co_return head;
+  }
+  options.on_head(head, *size);
+  const Bytes rest = (co_await rest_reply.get()).payload;
+  if (std::ssize(head) + std::ssize(rest) != size) {
+    throw Error(ErrorCode::malformed_message,
+                fmt::format("the parts of a segment of size {} have sizes {} and {}", *size, head.size(), rest.size()));
+  }
+  std::string segment;
+  segment.reserve(*size);
+  co_return Bytes(std::move(segment.append(head.view()).append(rest.view())));
+}
+
+Task<UnsavedSegmentPart> RemuxingSegments::request_part(HostId host, UnsavedSegmentRequest request,
+                                                        std::stop_token stop) {
+  return rpc_.call(std::move(host), make_unsaved_segment_method, std::move(request),
+                   {request_timeout, std::move(stop), TrafficClass::bulk});
 }
 
 }  // namespace playhead

@@ -23,6 +23,9 @@ class RemuxingSegments final : public SegmentService {
                    SegmentService& saved);
 
   Task<std::optional<Bytes>> fetch(SegmentKey key, FetchOptions options) override;
+  std::optional<DeferredBytes> try_defer_fetch(const SegmentKey& key) override {
+    return should_request(key) ? std::nullopt : saved_.try_defer_fetch(key);
+  }
   Task<> prefetch(SegmentKey key) override;
 
   Task<> publish(SegmentKey key, Bytes bytes) override { return saved_.publish(std::move(key), std::move(bytes)); }
@@ -41,8 +44,11 @@ class RemuxingSegments final : public SegmentService {
   bool should_request(const SegmentKey& key) const;
   /// Returns the hosts that can make `key`, the best first.
   std::vector<HostId> list_remux_hosts(const SegmentKey& key);
-  Task<std::optional<Bytes>> request_segment(HostId host, bool is_first_host, UnsavedSegmentRequest request,
+  Task<std::optional<Bytes>> request_segment(HostId host, bool is_first_host, SegmentKey key, FetchOptions options,
                                              std::stop_token stop);
+  /// Requests the head and the rest of a segment at the same time, so that the caller can send the head meanwhile.
+  Task<Bytes> request_in_parts(HostId host, SegmentKey key, const FetchOptions& options, std::stop_token stop);
+  Task<UnsavedSegmentPart> request_part(HostId host, UnsavedSegmentRequest request, std::stop_token stop);
 
   Rpc& rpc_;
   Membership& membership_;

@@ -26,6 +26,11 @@ inline void close_socket(Socket& socket) {
   socket.close(ignored);
 }
 
+/// A completion condition like asio::transfer_all(), which gives each system call only 64 KiB.
+inline std::size_t transfer_all_at_once(const boost::system::error_code& error, std::size_t /*transferred_size*/) {
+  return error ? 0 : std::numeric_limits<std::size_t>::max();
+}
+
 inline constexpr int max_unsent_socket_bytes = 128 * 1024;
 
 /// The kernel then accepts no more data while `size` bytes wait for the window, so the caller's queue shows the

@@ -13,6 +13,7 @@ class FleetSegments : public SegmentService {
 
   Task<> publish(SegmentKey key, Bytes bytes) override;
   Task<std::optional<Bytes>> fetch(SegmentKey key, FetchOptions options) override;
+  std::optional<DeferredBytes> try_defer_fetch(const SegmentKey& key) override { return local_.try_defer_read(key); }
   Task<> prefetch(SegmentKey key) override;
   Task<SegmentListing> query_replicas(TrackKey track, SegmentRange range, Duration timeout) override;
   Task<bool> was_evicted(SegmentKey key, HostId provider) override;

@@ -59,6 +59,17 @@ Task<OptionalSegment> LocalSegments::read_segment(SegmentKey key) {
   co_return co_await loads_.at(key).get();
 }
 
+std::optional<DeferredBytes> LocalSegments::try_defer_read(const SegmentKey& key) {
+  if (hidden_films_.contains(key.track.film) || cache_.find(key) || recent_reads_.find(key)) {
+    return std::nullopt;
+  }
+  std::optional<DeferredBytes> segment = store_.try_defer_read(key);
+  if (segment) {
+    recent_reads_.insert(key, {}, segment->size + cache_entry_overhead);
+  }
+  return segment;
+}
+
 Task<> LocalSegments::save_segment(SegmentKey key, ChecksummedBytes segment, SegmentStore::Origin origin) {
   if (!catalogue_.is_removed(key.track.film)) {
     co_await store_.save_segment(key, std::move(segment), origin);

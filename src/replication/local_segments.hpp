@@ -20,6 +20,8 @@ class LocalSegments {
 
   /// Concurrent reads of a key share one disk read.
   Task<OptionalSegment> read_segment(SegmentKey key);
+  /// See SegmentStore::try_defer_read(). A segment that has been read recently is left to the cache.
+  std::optional<DeferredBytes> try_defer_read(const SegmentKey& key);
   /// Throws ErrorCode::disk_full, or ErrorCode::not_found if the film has been removed.
   Task<> save_segment(SegmentKey key, ChecksummedBytes segment, SegmentStore::Origin origin);
   void cache_segment(const SegmentKey& key, const ChecksummedBytes& segment);

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "core/bytes.hpp"
+#include "core/deferred_bytes.hpp"
 #include "core/event_loop.hpp"
 #include "core/interval_set.hpp"
 #include "core/segment_key.hpp"
@@ -23,6 +23,9 @@ struct FetchOptions {
   bool requires_certain_miss = false;
   /// A viewer has nothing to play until the segment arrives.
   bool is_viewer_waiting = false;
+  /// If it is set, a fetch of a large segment from another host may call it with the first bytes and the segment's
+  /// size, before the rest arrives. The fetch can still fail afterwards.
+  std::function<void(Bytes, std::int64_t)> on_head;
 };
 
 struct SegmentListing {
@@ -42,6 +45,8 @@ class SegmentService {
   /// Returns the segment, its checksum verified, from this host, a provider or its replicas; nullopt if no reachable
   /// host has it. Concurrent fetches of a key share one transfer.
   virtual Task<std::optional<Bytes>> fetch(SegmentKey key, FetchOptions options) = 0;
+  /// Returns the segment if it is better read by the thread that sends it than by fetch(). It does not block.
+  virtual std::optional<DeferredBytes> try_defer_fetch(const SegmentKey& /*key*/) { return std::nullopt; }
   /// Makes a later fetch of `key` fast. A local segment need not be read for that.
   virtual Task<> prefetch(SegmentKey key) { co_await fetch(std::move(key), {.is_background = true}); }
   /// Returns the segments in `range` that this host or a reachable replica has saved.

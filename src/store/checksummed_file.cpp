@@ -85,6 +85,11 @@ std::optional<ChecksummedBytes> read_checksummed_file(Disk& disk, const std::fil
   return header.view() == Header(content).view() ? std::optional(content) : std::nullopt;
 }
 
+std::optional<Bytes> extract_intact_bytes(const Bytes& file, std::string_view name) {
+  const ChecksummedBytes content = attach_checksum(name, file.slice(std::min(file.size(), sizeof(Header))));
+  return file.view().starts_with(Header(content).view()) ? std::optional(content.bytes) : std::nullopt;
+}
+
 void require_known_version(const std::filesystem::path& path) {
   std::array<char, sizeof(Header)> prefix{};
   if (std::ifstream file(path, std::ios::binary); file) {

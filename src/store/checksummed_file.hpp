@@ -43,6 +43,9 @@ std::optional<ChecksummedBytes> read_checksummed_file(const std::filesystem::pat
 std::optional<ChecksummedBytes> read_checksummed_file(Disk& disk, const std::filesystem::path& path,
                                                       std::string_view name);
 
+/// Returns the bytes after the header of `file`, or nullopt unless all of it is intact and of this release's version.
+std::optional<Bytes> extract_intact_bytes(const Bytes& file, std::string_view name);
+
 /// Reads only the header, if there is one. Call it before removing a file that has not been read.
 void require_known_version(const std::filesystem::path& path);
 

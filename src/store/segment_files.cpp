@@ -11,6 +11,7 @@
 #include "core/error.hpp"
 #include "core/log.hpp"
 #include "store/file_names.hpp"
+#include "store/resident_file.hpp"
 #include "store/source_chunks.hpp"
 
 namespace playhead {
@@ -117,6 +118,23 @@ std::optional<ChecksummedBytes> SegmentFiles::read_segment(const SegmentKey& key
 
 std::optional<ChecksummedBytes> SegmentFiles::read_existing_segment(const SegmentKey& key) const {
   return read_checksummed_file(*disk_, get_path(key), get_checksum_name(key));
+}
+
+bool SegmentFiles::supports_deferred_reads() const { return ResidentFile::is_supported(data_directory_); }
+
+std::optional<DeferredBytes> SegmentFiles::try_defer_read(const SegmentKey& key, std::int64_t file_size) const {
+  const std::int64_t segment_size = file_size - get_file_size({});
+  std::optional<ResidentFile> file =
+      segment_size > 0 ? ResidentFile::try_open(format_path(key), file_size) : std::nullopt;
+  if (!file) {
+    return std::nullopt;
+  }
+  return DeferredBytes{
+      static_cast<std::size_t>(segment_size),
+      [shared_file = std::make_shared<const ResidentFile>(*std::move(file)), name = get_checksum_name(key)] {
+        const std::optional<Bytes> content = shared_file->try_read();
+        return content ? extract_intact_bytes(*content, name) : std::nullopt;
+      }};
 }
 
 void SegmentFiles::remove_segment(const SegmentKey& key) const { disk_->remove(get_path(key)); }

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "core/deferred_bytes.hpp"
 #include "core/segment_key.hpp"
 #include "store/checksummed_file.hpp"
 
@@ -66,6 +67,10 @@ class SegmentFiles {
   std::optional<ChecksummedBytes> read_existing_segment(const SegmentKey& key) const;
   /// Returns nullopt if the file is missing or damaged.
   std::optional<ChecksummedBytes> read_segment(const SegmentKey& key) const;
+  bool supports_deferred_reads() const;
+  /// Returns nullopt unless the file's `file_size` bytes are in the page cache. Given supports_deferred_reads(), it
+  /// does not block.
+  std::optional<DeferredBytes> try_defer_read(const SegmentKey& key, std::int64_t file_size) const;
   void remove_segment(const SegmentKey& key) const;
   void remove_film(const FilmId& film) const;
   void sync_directories(const SegmentKey& key) const;

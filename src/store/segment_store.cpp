@@ -93,6 +93,15 @@ Task<std::optional<ChecksummedBytes>> SegmentStore::read_segment(SegmentKey key)
   co_return std::nullopt;
 }
 
+std::optional<DeferredBytes> SegmentStore::try_defer_read(const SegmentKey& key) {
+  const std::optional<std::int64_t> file_size = can_defer_reads_ ? table_.get_size(key) : std::nullopt;
+  std::optional<DeferredBytes> segment = file_size ? files_.try_defer_read(key, *file_size) : std::nullopt;
+  if (segment) {
+    table_.mark_used(key);
+  }
+  return segment;
+}
+
 Task<std::optional<ChecksummedBytes>> SegmentStore::lock_and_verify(SegmentKey key) {
   const Subscription lock = co_await lock_key(key);
   co_return co_await verify_segment(key);

@@ -32,6 +32,9 @@ class SegmentStore : private QuotaConsumer {
   /// Returns nullopt if the segment is missing, unreadable or damaged, or if its read hangs. A file of a later format
   /// version counts as missing, and stays on disk.
   Task<std::optional<ChecksummedBytes>> read_segment(SegmentKey key);
+  /// Returns nullopt unless the segment is listed, and its file is in the page cache. It does not block. The result
+  /// leaves the handling of a damaged file to read_segment().
+  std::optional<DeferredBytes> try_defer_read(const SegmentKey& key);
   /// Returns whether the disk may have the file of `key`, even if read_segment() cannot read it.
   bool may_have_segment(const SegmentKey& key) const {
     return table_.contains(key) || suspect_films_.contains(key.track.film);
@@ -122,6 +125,7 @@ class SegmentStore : private QuotaConsumer {
 
   EventLoop& loop_;
   SegmentFiles files_;
+  const bool can_defer_reads_ = files_.supports_deferred_reads();
   DiskQuota& quota_;
   SegmentTable table_;
   Future<> loaded_;

@@ -1,14 +1,15 @@
 """`source` of a kept film is made from the library for each request, and saved only if its holders cannot serve it."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import wait_until
+from harness import make_synthetic_film, wait_until
 
 FREE_ENCODER = {"encoder.simulated_cost": "skip"}
 LAST_INDEX = 299
 
 
-def keep_film(environment, cluster, film):
+def keep_film(environment, cluster, film, last_index=LAST_INDEX):
     """Return the film id and the hosts that have a copy. The swarm has gone."""
     swarm = environment.start_swarm(film.path, throughput_ratio=200)
     film_id = cluster.add_film(swarm.torrent_path)
@@ -20,15 +21,15 @@ def keep_film(environment, cluster, film):
     swarm.kill()
     holders = [host for host in cluster.hosts if host.list_events("source_chunk_saved")]
     for holder in holders:
-        open_viewing_at(holder, film_id).close()
+        open_viewing_at(holder, film_id, last_index).close()
     return film_id, holders
 
 
-def open_viewing_at(host, film_id):
+def open_viewing_at(host, film_id, last_index=LAST_INDEX):
     viewing = host.open_viewing(film_id, rendition="source")
     viewing.base_url = f"{host.url}/v1/viewings/{viewing.viewing_id}"
     # No plan makes a segment so far from the playhead.
-    wait_until(lambda: viewing.request_segment(LAST_INDEX).ok, "the host to know that the film is kept")
+    wait_until(lambda: viewing.request_segment(last_index).ok, "the host to know that the film is kept")
     return viewing
 
 
@@ -114,3 +115,24 @@ def test_stereo_audio_is_made_for_buffered_source_after_a_switch(environment, sa
     viewing.switch_rendition("source", position_s=10)
     viewing.switch_rendition("360p", state="playing", needed_from_s=30)
     assert viewing.fetch_segment(12, "audio-0", 20) == sample_film.compute_reference("audio-0", 12)
+
+
+def test_edge_forwards_a_large_segment_to_a_waiting_viewer_while_it_arrives(environment):
+    film = make_synthetic_film(environment.directory / "film.mkv", duration_s=20, size_bytes=30_000_000)
+    fleet = environment.start_cluster(3, FREE_ENCODER)
+    film_id, holders = keep_film(environment, fleet, film, last_index=9)
+    edge = next(host for host in fleet.hosts if host not in holders)
+    viewing = open_viewing_at(edge, film_id, last_index=9)
+    initial_count = count_forwarded_responses(edge)
+    for index in (5, 0, 7):
+        viewing.seek(2 * index)
+        response = viewing.request_segment(index)
+        expected = film.compute_reference("source", index)
+        assert response.content == expected and int(response.headers["Content-Length"]) == len(expected)
+        assert viewing.fetch_segment(index) == expected
+    assert count_forwarded_responses(edge) == initial_count + 3
+
+
+def count_forwarded_responses(host):
+    metrics = host.send_request("GET", "/metrics").text
+    return sum(map(int, re.findall(r"^playhead_forwarded_responses_total (\d+)", metrics, re.MULTILINE)))

@@ -54,6 +54,25 @@ HttpResponse make_streamed_response(const char* content_type, BodyStream body) {
           .stream = std::move(body)};
 }
 
+HttpResponse make_segment_response(const HttpRequest& request, const char* content_type, SegmentBody body) {
+  if (const Bytes* bytes = std::get_if<Bytes>(&body)) {
+    return make_media_response(request, content_type, *bytes);
+  }
+  if (DeferredBytes* deferred = std::get_if<DeferredBytes>(&body)) {
+    HttpResponse response =
+        make_range_response(request, content_type, static_cast<std::int64_t>(deferred->size)).response;
+    response.deferred_body = std::move(*deferred);
+    return response;
+  }
+  auto& stream = std::get<BodyStream>(body);
+  if (!stream.size) {
+    return make_streamed_response(content_type, std::move(stream));
+  }
+  HttpResponse response = make_range_response(request, content_type, *stream.size).response;
+  response.stream = std::move(stream);
+  return response;
+}
+
 SourceFormat choose_format(const ApiRequest& request, const SegmentRequest& segment, PlainSegmentName name,
                            TimePoint now) {
   const PlayerTraits player = identify_player(request.http);
@@ -235,16 +254,14 @@ Task<HttpResponse> MediaApi::get_segment(const ApiRequest& request) {
   segment.key.index = parse_segment_name(name, film->info.timeline.get_segment_count(), rendition.kind);
   const double send_rate = delivery_.get_send_rate(segment);
   const char* content_type = get_content_type(rendition.kind);
-  std::variant<Bytes, BodyStream> body;
-  // The reply to a range states the segment's size.
-  if (request.get_query("stream") == "true" && !request.http.headers.contains("range")) {
-    body = co_await delivery_.stream_segment(std::move(segment));
-  } else {
+  SegmentBody body;
+  if (request.http.headers.contains("range")) {
     body = co_await delivery_.deliver_segment(segment);
+  } else {
+    body = co_await delivery_.deliver_body(std::move(segment), request.http.accepts_deferred_body,
+                                           request.get_query("stream") == "true");
   }
-  HttpResponse response = std::holds_alternative<Bytes>(body)
-                              ? make_media_response(request.http, content_type, std::get<Bytes>(body))
-                              : make_streamed_response(content_type, std::get<BodyStream>(std::move(body)));
+  HttpResponse response = make_segment_response(request.http, content_type, std::move(body));
   response.max_bytes_per_second = send_rate;
   co_return response;
 }

@@ -2,6 +2,7 @@
 
 #include "core/linked_stop_source.hpp"
 #include "core/metrics.hpp"
+#include "edge/viewing/forwarded_segment.hpp"
 #include "edge/viewing/streamed_segment.hpp"
 
 namespace playhead {
@@ -78,7 +79,41 @@ Task<Bytes> SegmentDelivery::deliver_segment(const SegmentRequest& request) {
   throw Error(ErrorCode::hold_timeout, describe_unready_segment(request.key));
 }
 
-Task<std::variant<Bytes, BodyStream>> SegmentDelivery::stream_segment(SegmentRequest request) {
+Task<SegmentBody> SegmentDelivery::deliver_body(SegmentRequest request, bool accepts_deferred_body,
+                                                bool accepts_fragments) {
+  if (auto deferred = accepts_deferred_body ? segments_.try_defer_fetch(request.key) : std::nullopt) {
+    request.fetched.emplace(loop_).set_value(Bytes());
+    co_await deliver_segment(request);
+    co_return *std::move(deferred);
+  }
+  if (request.key.track.rendition == source_rendition && !is_run_ahead(request)) {
+    co_return co_await forward_segment(std::move(request));
+  }
+  if (accepts_fragments) {
+    co_return co_await stream_segment(std::move(request));
+  }
+  co_return co_await deliver_segment(request);
+}
+
+Task<SegmentBody> SegmentDelivery::forward_segment(SegmentRequest request) {
+  refuse_if_superseded(request);
+  const auto body = std::make_shared<ForwardedSegment>(loop_, request.admit_bytes);
+  loop_.spawn([](SegmentDelivery& self, SegmentRequest owned, std::shared_ptr<ForwardedSegment> output) -> Task<> {
+    const FetchOptions options{.is_viewer_waiting = true,
+                               .on_head = std::bind_front(&ForwardedSegment::set_head, output)};
+    co_await output->await_segment(self.segments_.fetch(owned.key, options), self.deliver_segment(owned));
+  }(*this, request, body));
+  request.fetched = body->get_first_part();
+  Bytes first_part = co_await deliver_segment(request);
+  if (!body->get_segment_size()) {
+    co_return first_part;
+  }
+  get_counter("playhead_forwarded_responses_total", "Responses that began before their segment had arrived whole.")
+      .Increment();
+  co_return BodyStream{body->get_segment_size(), std::bind_front(&ForwardedSegment::write_parts, body)};
+}
+
+Task<SegmentBody> SegmentDelivery::stream_segment(SegmentRequest request) {
   const auto body =
       std::make_shared<StreamedSegment>(loop_, std::bind_front(&SegmentDelivery::authorize_part, this, request));
   request.on_hold = [this, body, film = request.film, key = request.key](const Viewing& viewing) {
@@ -148,7 +183,9 @@ Task<SegmentDelivery::AwaitedPosition> SegmentDelivery::find_position(ViewingId 
 /// Throws ErrorCode::cancelled if the viewing's generation ends during the hold.
 Task<Bytes> SegmentDelivery::obtain_segment(const SegmentRequest& request) {
   const TimePoint started_at = loop_.now();
-  const auto fetched = start_task(loop_, segments_.fetch(request.key, {.is_viewer_waiting = !is_run_ahead(request)}));
+  const Future<std::optional<Bytes>> fetched =
+      request.fetched ? *request.fetched
+                      : start_task(loop_, segments_.fetch(request.key, {.is_viewer_waiting = !is_run_ahead(request)}));
   const std::shared_ptr<Viewing> viewing = co_await confirm_generation(request);
   const bool is_stated = request.generation == viewing->playhead.statement.generation;
   if (is_stated && fetched.is_ready() && fetched.get_result()) {

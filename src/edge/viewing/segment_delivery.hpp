@@ -28,7 +28,11 @@ struct SegmentRequest {
   ByteAdmitter admit_bytes = admit_without_limit;
   /// If it is set, it is called when the request begins to wait for an unsaved segment.
   std::function<void(const Viewing&)> on_hold;
+  /// If it is set, it stands in for the result of SegmentService::fetch().
+  std::optional<Future<std::optional<Bytes>>> fetched;
 };
+
+using SegmentBody = std::variant<Bytes, BodyStream, DeferredBytes>;
 
 /// Returns the refusal of a request whose hold has ended with `error`. A timeout and ErrorCode::profile_mismatch, which
 /// the player's retry outlasts, become ErrorCode::hold_timeout.
@@ -54,9 +58,9 @@ class SegmentDelivery {
         }) {}
 
   Task<Bytes> deliver_segment(const SegmentRequest& request);
-  /// Like deliver_segment(), but returns a StreamedSegment's body as soon as an encoder has made the first fragment.
-  /// The generation is confirmed for each of its parts. `request.on_hold` is not called.
-  Task<std::variant<Bytes, BodyStream>> stream_segment(SegmentRequest request);
+  /// Like deliver_segment(), for a response with the whole segment, whose bytes need not all be in memory yet. With
+  /// `accepts_fragments`, the body may be a stream without a size.
+  Task<SegmentBody> deliver_body(SegmentRequest request, bool accepts_deferred_body, bool accepts_fragments);
   /// Returns a segment for which the link's home has waited.
   Task<Bytes> fetch_awaited_segment(const SegmentRequest& request);
   /// Like SegmentService::fetch(), but throws ErrorCode::hold_timeout at `request.deadline`.
@@ -76,6 +80,11 @@ class SegmentDelivery {
 
   Task<AwaitedPosition> find_position(ViewingId id);
   bool is_run_ahead(const SegmentRequest& request) const;
+  /// Returns a StreamedSegment's body as soon as an encoder has made the first fragment. The generation is confirmed
+  /// for each of its parts. `request.on_hold` is not called.
+  Task<SegmentBody> stream_segment(SegmentRequest request);
+  /// Returns a ForwardedSegment's body as soon as the segment's head has arrived from another host.
+  Task<SegmentBody> forward_segment(SegmentRequest request);
   Task<Bytes> obtain_segment(const SegmentRequest& request);
   Task<std::shared_ptr<Viewing>> confirm_generation(const SegmentRequest& request);
   Task<> authorize_part(const SegmentRequest& request);

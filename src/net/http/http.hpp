@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "core/bytes.hpp"
+#include "core/deferred_bytes.hpp"
 #include "core/error.hpp"
 #include "core/event_loop.hpp"
 #include "core/interval_set.hpp"
@@ -38,6 +38,8 @@ struct HttpRequest {
   /// Set at a server. The server calls it for a body and for each part of a stream.
   /// A stream that keeps a part while it writes that, or reads the next one ahead, calls it first.
   ByteAdmitter admit_bytes = admit_without_limit;
+  /// Set at a server if the response may have a `deferred_body`.
+  bool accepts_deferred_body = false;
 };
 
 /// A response body that is produced while it is sent, so that a slow client holds only one part of it in memory.
@@ -70,6 +72,8 @@ struct HttpResponse {
   /// May be set with `unresumable_token`, if `stream` is this range of a resource that the next process can read too.
   /// A stopping server then requests the handler's stop token, and stores the unsent range instead of its bytes.
   std::optional<ByteRange> resource_range;
+  /// At a server, replaces `body`. If its read fails, the server repeats the request without `accepts_deferred_body`.
+  std::optional<DeferredBytes> deferred_body;
 };
 
 HttpResponse make_json_response(const Json& body, int status = 200);

@@ -219,20 +219,20 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       HttpRequest request = co_await read_request(parser);
       request_target_ = request.target;
       unsent_range_.reset();
-      request.set_account = std::bind_front(&ConnectionTable::set_account, &server_->connections, handle_);
-      request.admit_bytes = std::bind_front(&ResponseMemory::admit_bytes, server_->response_memory);
       const bool is_head = parser.get().method() == http::verb::head;
-      if (is_head) {
-        request.method = "GET";
-      }
+      request.accepts_deferred_body =
+          parser.get().method() == http::verb::get && server_->response_memory->has_spare_memory();
       std::optional<FileDescriptor> upgraded_socket;
       if (beast::websocket::is_upgrade(parser.get())) {
         upgraded_socket.emplace(check_system_call(::fcntl(socket_.native_handle(), F_DUPFD_CLOEXEC, 0), "fcntl"));
       }
-      const std::optional<HttpResponse> response = co_await run_on_loop(
-          answer_request(call_request_handler(server_->handlers, std::move(request), std::move(upgraded_socket),
-                                              disconnected_.get_token()),
-                         parser.keep_alive(), is_head));
+      std::optional<HttpResponse> response =
+          co_await dispatch_request(parser, std::move(request), std::move(upgraded_socket));
+      Subscription reservation;
+      if (response && response->deferred_body && !try_read_body(*response, reservation)) {
+        reservation = {};
+        response = co_await dispatch_request(parser, describe_request(parser), std::nullopt);
+      }
       if (response && response->status == switching_protocols_status) {
         // Closing alone would leave the socket in this thread's epoll set, because its duplicate keeps it open.
         const FileDescriptor released(socket_.release());
@@ -249,6 +249,29 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
         co_return;
       }
     }
+  }
+
+  /// Returns like answer_request(), on this connection's thread.
+  Task<std::optional<HttpResponse>> dispatch_request(const RequestParser& parser, HttpRequest request,
+                                                     std::optional<FileDescriptor> upgraded_socket) {
+    request.set_account = std::bind_front(&ConnectionTable::set_account, &server_->connections, handle_);
+    request.admit_bytes = std::bind_front(&ResponseMemory::admit_bytes, server_->response_memory);
+    const bool is_head = parser.get().method() == http::verb::head;
+    if (is_head) {
+      request.method = "GET";
+    }
+    return run_on_loop(answer_request(call_request_handler(server_->handlers, std::move(request),
+                                                           std::move(upgraded_socket), disconnected_.get_token()),
+                                      parser.keep_alive(), is_head));
+  }
+
+  /// Replaces the `deferred_body` of `response` with a body, which `reservation` counts. Returns false if that fails.
+  bool try_read_body(HttpResponse& response, Subscription& reservation) {
+    const DeferredBytes deferred = std::exchange(response.deferred_body, std::nullopt).value();
+    reservation = server_->response_memory->try_reserve(static_cast<std::int64_t>(deferred.size));
+    const std::optional<Bytes> body = reservation ? deferred.try_read() : std::nullopt;
+    response.body = body.value_or(Bytes());
+    return body.has_value();
   }
 
   /// Stores or resets the connection unless the streamed response has been sent whole. Returns whether it has.
@@ -366,7 +389,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     if (self->is_unresumable_) {
       co_await self->write_or_store(std::move(prefix), std::move(part), is_last);
     } else {
-      co_await asio::async_write(self->socket_, make_buffers(prefix, part), asio::use_awaitable);
+      co_await asio::async_write(self->socket_, make_buffers(prefix, part), &transfer_all_at_once, asio::use_awaitable);
     }
     self->set_sending_size(0);
     self->set_waiting_for_client(false);
@@ -440,11 +463,12 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     }
     check_read(error);
     auto& message = parser.get();
-    HttpRequest request{std::string(message.method_string()), std::string(message.target()), copy_headers(message)};
-    const asio::ip::address peer = socket_.remote_endpoint().address();
-    request.remote_address = peer.to_string();
-    request.local_address = socket_.local_endpoint().address().to_string();
-    is_client_local_ = peer.is_loopback() && !request.headers.contains("x-forwarded-for");
+    if (remote_address_.is_unspecified()) {
+      remote_address_ = socket_.remote_endpoint().address();
+      local_address_ = socket_.local_endpoint().address();
+    }
+    HttpRequest request = describe_request(parser);
+    is_client_local_ = remote_address_.is_loopback() && !request.headers.contains("x-forwarded-for");
     if (parser.is_done()) {
       co_return request;
     }
@@ -471,6 +495,16 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     check_read(error);
     request.body = std::move(message.body());
     co_return request;
+  }
+
+  /// Returns the request without its body.
+  HttpRequest describe_request(const RequestParser& parser) const {
+    const auto& message = parser.get();
+    return {.method = std::string(message.method_string()),
+            .target = std::string(message.target()),
+            .headers = copy_headers(message),
+            .remote_address = remote_address_.to_string(),
+            .local_address = local_address_.to_string()};
   }
 
   static void check_read(const boost::system::error_code& error) {
@@ -553,6 +587,9 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   asio::steady_timer result_signal_{executor_, no_deadline};
   beast::flat_buffer buffer_{static_cast<std::size_t>(2 * get_options().max_header_bytes)};
   ConnectionTable::Handle handle_;
+  /// Both are unspecified before the first request.
+  asio::ip::address remote_address_;
+  asio::ip::address local_address_;
   std::stop_source disconnected_;
   bool is_sending_ = false;
   /// The connection has been replaced by a new one, and closes after its response.

@@ -43,8 +43,8 @@ Task<Bytes> ResponseMemory::admit_bytes(Bytes bytes) {
   if (std::shared_ptr<const Buffer> buffer = find_buffer(bytes)) {
     co_return Bytes(std::move(buffer), bytes.view());
   }
-  if (memory_bytes_ + size <= options_.max_memory_bytes) {
-    co_return register_buffer(std::move(bytes), add_size(memory_bytes_, size));
+  if (Subscription reservation = try_reserve(size)) {
+    co_return register_buffer(std::move(bytes), std::move(reservation));
   }
   if (!options_.spill_directory.empty() && spilled_bytes_ + size <= options_.max_spilled_bytes) {
     Subscription accounting = add_size(spilled_bytes_, size);
@@ -62,6 +62,11 @@ Task<Bytes> ResponseMemory::admit_bytes(Bytes bytes) {
   }
   release_bytes_(bytes.size());
   co_return register_buffer(std::move(bytes), add_size(memory_bytes_, size));
+}
+
+Subscription ResponseMemory::try_reserve(std::int64_t size) {
+  Subscription reservation = add_size(memory_bytes_, size);
+  return memory_bytes_ <= options_.max_memory_bytes ? std::move(reservation) : Subscription();
 }
 
 std::shared_ptr<const ResponseMemory::Buffer> ResponseMemory::find_buffer(const Bytes& bytes) {

@@ -28,6 +28,10 @@ class ResponseMemory : public std::enable_shared_from_this<ResponseMemory> {
   /// Runs on the loop. Returns the same content, which counts until its last copy or slice is destroyed, on any
   /// thread. The caller must drop its other references to `bytes`. Bytes that count already are not counted again.
   Task<Bytes> admit_bytes(Bytes bytes);
+  /// Thread-safe, like try_reserve(). Returns whether bodies take under half of the memory limit.
+  bool has_spare_memory() const { return memory_bytes_ < options_.max_memory_bytes / 2; }
+  /// Counts `size` bytes while the result lives. It is empty if they do not fit the memory limit.
+  Subscription try_reserve(std::int64_t size);
 
  private:
   struct Buffer {

@@ -165,7 +165,7 @@ class TlsTransport final : public FrameTransport {
   Task<> flush_output() {
     // A concurrent read can append an alert to `output_`.
     sending_.swap(output_);
-    co_await asio::async_write(socket_, asio::buffer(sending_), asio::use_awaitable);
+    co_await asio::async_write(socket_, asio::buffer(sending_), &transfer_all_at_once, asio::use_awaitable);
     sending_.clear();
   }
 

@@ -34,6 +34,12 @@ class HttpTest : public testing::TestWithParam<int> {
       co_return HttpResponse{.stream = BodyStream{streamed_size, std::bind_front(&HttpTest::write_after_hold, this)},
                              .unresumable_token = std::make_shared<int>()};
     }
+    if (request.target == "/deferred" && request.accepts_deferred_body) {
+      co_return HttpResponse{.deferred_body = DeferredBytes{8, [this] { return deferred_body; }}};
+    }
+    if (request.target == "/deferred") {
+      co_return HttpResponse{.body = Bytes("immediate")};
+    }
     if (request.target == "/stream") {
       co_return HttpResponse{.stream = BodyStream{streamed_size, std::bind_front(&HttpTest::write_parts, this)},
                              .max_bytes_per_second = send_rate};
@@ -94,6 +100,7 @@ class HttpTest : public testing::TestWithParam<int> {
   Future<> hold_ended{loop};
   Future<> part_written{loop};
   Bytes large_body;
+  std::optional<Bytes> deferred_body;
   std::optional<std::int64_t> streamed_size;
   double send_rate = 0;
 };
@@ -209,6 +216,17 @@ TEST_P(HttpTest, AcceptsConnectionsAfterItsTaskHasFailed) {
 TEST_P(HttpTest, ClientReportsAClosedPort) {
   server.stop();
   EXPECT_THAT([&] { get_status("/", 0); }, throws_error(ErrorCode::host_unreachable));
+}
+
+TEST_P(HttpTest, RepeatsARequestWhoseDeferredBodyCannotBeRead) {
+  const auto fetch_body = [this](const std::string& method) {
+    const std::string url = "http://" + server.get_address().to_string() + "/deferred";
+    return run_until_complete(loop, client.send({method, url}, 1min)).body;
+  };
+  EXPECT_EQ(fetch_body("GET").view(), "immediate");
+  deferred_body = Bytes("deferred");
+  EXPECT_EQ(fetch_body("GET").view(), "deferred");
+  EXPECT_EQ(fetch_body("POST").view(), "immediate");
 }
 
 INSTANTIATE_TEST_SUITE_P(ThreadCounts, HttpTest, testing::Values(0, 2));
