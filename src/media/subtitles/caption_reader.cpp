@@ -4,6 +4,8 @@
 
 #include "core/byte_order.hpp"
 #include "media/container/demux/backward_seek.hpp"
+#include "media/container/timing/video_timing.hpp"
+#include "media/container/video_bitstream.hpp"
 
 namespace playhead {
 namespace {
@@ -15,41 +17,84 @@ constexpr int maximum_reorder_depth = 4;
 /// A search by timestamp can end after such frames.
 constexpr double unindexed_margin_s = 0.5;
 
-/// Gives each video packet its presentation time. MPEG-PS has a timestamp only for the first frame of a PES packet.
+/// The position of a frame in display order.
+struct DisplayPosition {
+  /// From the first frame that is shown of its sequence.
+  double frame_offset = 0;
+  /// Whether it is the first of its sequence in decoding order.
+  bool begins_sequence = false;
+};
+
+/// ITU-T H.262, 6.3.9: `temporal_reference` counts the frames of a GOP in the order in which they are shown.
+std::optional<DisplayPosition> parse_mpeg2_position(std::string_view data) {
+  using namespace std::string_view_literals;
+  const std::size_t header_offset = data.find("\0\0\1\0"sv);
+  if (header_offset >= data.size() || data.size() - header_offset < 6) {
+    return std::nullopt;
+  }
+  return DisplayPosition{static_cast<double>(parse_integer<2>(data, header_offset + 4) >> 6),
+                         data.substr(0, header_offset).find("\0\0\1\xB8"sv) != std::string_view::npos};
+}
+
+/// Gives each video packet its presentation time. MPEG-PS has a timestamp only for the first frame of a PES packet, and
+/// AVI and elementary streams have only decoding times.
 class FrameClock {
  public:
-  FrameClock(const AVCodecParameters& video, double frames_per_second)
-      : is_mpeg2_(video.codec_id == AV_CODEC_ID_MPEG2VIDEO), frame_duration_s_(1 / frames_per_second) {}
+  FrameClock(const Demuxer& demuxer, double frames_per_second)
+      : codec_id_(demuxer.get_video_stream().codecpar->codec_id),
+        has_presentation_times_(demuxer.has_presentation_times()),
+        frame_duration_s_(1 / frames_per_second) {
+    if ((codec_id_ == AV_CODEC_ID_H264 || codec_id_ == AV_CODEC_ID_HEVC) &&
+        (!has_presentation_times_ || demuxer.get_container() == Container::mpegps)) {
+      parser_.emplace(*demuxer.get_video_stream().codecpar);
+    }
+  }
 
   /// Call it in decoding order. Returns nullopt before the first timestamp.
   std::optional<double> infer_time_s(const AVPacket& packet) {
-    using namespace std::string_view_literals;
     const std::optional<double> stated_s = get_packet_time_s(packet);
-    const std::string_view data = get_packet_data(packet);
-    const std::size_t header_offset = is_mpeg2_ ? data.find("\0\0\1\0"sv) : data.size();
-    if (header_offset >= data.size() || data.size() - header_offset < 6) {
+    const std::optional<DisplayPosition> position = parse_position(packet);
+    if (!position) {
       // Without a picture header, a packet follows the previous one.
       return time_s_ = stated_s ? stated_s : time_s_;
     }
-    // ITU-T H.262, 6.3.9: `temporal_reference` counts the frames of a GOP in the order in which they are shown.
-    const double offset_s = (parse_integer<2>(data, header_offset + 4) >> 6) * frame_duration_s_;
-    if (data.substr(0, header_offset).find("\0\0\1\xB8"sv) != std::string_view::npos) {
-      gop_start_s_ = std::exchange(gop_end_s_, std::nullopt);
+    const double offset_s = position->frame_offset * frame_duration_s_;
+    if (position->begins_sequence) {
+      // As many frames are shown before a sequence as are decoded before it.
+      sequence_start_s_ = has_presentation_times_ ? sequence_end_s_ : stated_s;
+      sequence_end_s_.reset();
     }
-    gop_start_s_ = stated_s ? std::optional(*stated_s - offset_s) : gop_start_s_;
-    if (gop_start_s_) {
-      time_s_ = stated_s.value_or(*gop_start_s_ + offset_s);
-      gop_end_s_ = std::max(gop_end_s_, std::optional(*time_s_ + frame_duration_s_));
+    // A decoding time is used if reordering cannot explain its distance, as after dropped frames.
+    const bool is_anchor = stated_s && (has_presentation_times_ || !sequence_start_s_ ||
+                                        std::abs(*sequence_start_s_ + offset_s - *stated_s) >
+                                            maximum_reordered_frame_count * frame_duration_s_);
+    sequence_start_s_ = is_anchor ? std::optional(*stated_s - offset_s) : sequence_start_s_;
+    if (sequence_start_s_) {
+      time_s_ = is_anchor ? *stated_s : *sequence_start_s_ + offset_s;
+      sequence_end_s_ = std::max(sequence_end_s_, std::optional(*time_s_ + frame_duration_s_));
     }
     return time_s_;
   }
 
  private:
-  bool is_mpeg2_;
+  std::optional<DisplayPosition> parse_position(const AVPacket& packet) {
+    if (!parser_) {
+      return codec_id_ == AV_CODEC_ID_MPEG2VIDEO ? parse_mpeg2_position(get_packet_data(packet)) : std::nullopt;
+    }
+    const AVCodecParserContext& picture = parser_->parse_packet(packet);
+    // The picture order count of H.264 counts fields.
+    return DisplayPosition{picture.output_picture_number / (codec_id_ == AV_CODEC_ID_H264 ? 2.0 : 1.0),
+                           picture.key_frame == 1 && picture.output_picture_number == 0};
+  }
+
+  AVCodecID codec_id_;
+  bool has_presentation_times_;
   double frame_duration_s_;
+  /// Present for H.264 and HEVC whose packets may lack a presentation time.
+  std::optional<PictureParser> parser_;
   std::optional<double> time_s_;
-  std::optional<double> gop_start_s_;
-  std::optional<double> gop_end_s_;
+  std::optional<double> sequence_start_s_;
+  std::optional<double> sequence_end_s_;
 };
 
 }  // namespace
@@ -75,7 +120,7 @@ std::vector<CaptionPair> CaptionReader::scan_segment(SegmentIndex index) {
   const BackwardSeek seek(demuxer_, layout_, demuxer_.get_video_stream(),
                           layout_.get_latest_time_s(numbers.begin) - margin_s);
   std::multimap<double, std::vector<CaptionPair>> pairs_by_time;
-  FrameClock clock(*demuxer_.get_video_stream().codecpar, layout_.frames_per_second);
+  FrameClock clock(demuxer_, layout_.frames_per_second);
   for (int late_frame_count = 0; late_frame_count <= maximum_reorder_depth;) {
     const Packet packet = demuxer_.read_video_packet();
     if (!packet) {

@@ -116,6 +116,19 @@ TEST_F(CaptionsTest, PopOnCaptionsAreATrackInEveryContainer) {
   }
 }
 
+TEST_F(CaptionsTest, ReorderedFramesWithoutPresentationTimesGiveTheirPairsInDisplayOrder) {
+  write_atsc_film();
+  workspace.run_command(
+      "ffmpeg -v error -fflags +genpts -i film.m2v -c copy mpeg2.avi -s 32x16 -c:v libx264 -bf 3 -b_strategy 0 -g 50 "
+      "-a53cc 1 h264.mkv && ffmpeg -v error -i h264.mkv -c copy -bsf h264_mp4toannexb -f vob h264.mpg -c copy "
+      "film.h264 && "
+      "ffmpeg -v error -i film.m2v -s 32x16 -c:v libx264 -bf 3 -b_strategy 0 -g 50 -a53cc 1 h264.avi");
+  for (const char* file_name : {"mpeg2.avi", "h264.avi", "h264.mpg", "film.m2v", "film.h264"}) {
+    IndexedFilm film(workspace.get_path(file_name));
+    EXPECT_EQ(list_cues(film, "subtitles-cc1"), expected_cues) << file_name;
+  }
+}
+
 TEST_F(CaptionsTest, ADvdHasThePairsOfAGopInItsHeader) {
   write_film(true, [&](int first_number) {
     std::string data = "CC\1\xF8\x94";
