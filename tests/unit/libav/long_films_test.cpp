@@ -215,6 +215,19 @@ TEST(JoinedRecordingsTest, ASilentStillPictureBeforeAJoinPlaysBetweenPartsWithSo
   EXPECT_NEAR(film.media.info.timeline.get_duration_s(), 36, 0.5);
 }
 
+TEST(JoinedRecordingsTest, ASilentStillPictureBeforeAJoinPlaysIfBFramesAreDecodedAfterItsLastFrame) {
+  const FilmWorkspace workspace;
+  workspace.run_command(
+      R"(ffmpeg -v error -f lavfi -i 'testsrc2=r=25:d=1.96,setpts=PTS+eq(N\,48)*16/TB' -f lavfi -i sine=d=1.9 )"
+      "-vsync passthrough -c:v libx264 -bf 3 -b_strategy 0 -qp 4 -g 20 -c:a mp2 part.ts && cat part.ts part.ts > film");
+  IndexedFilm film(workspace.get_path("film"));
+  EXPECT_NEAR(film.media.info.timeline.get_duration_s(), 36, 0.5);
+  for (const double time_s : {5, 10, 15}) {
+    const SegmentIndex index = film.media.info.timeline.find_segment(time_s);
+    EXPECT_NO_THROW(film.encode_segment(*film.open_encoder(), index.value)) << time_s;
+  }
+}
+
 TEST(JoinedRecordingsTest, ManyPartsWithAnIdleTrackFitIntoTheIndex) {
   const FilmWorkspace workspace;
   workspace.generate_film({.audio_options = "-c:a ac3", .duration_s = 3});

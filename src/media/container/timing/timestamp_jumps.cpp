@@ -437,7 +437,11 @@ void require_no_missed_jump(Demuxer& demuxer, const SourceLayout& layout, double
       std::ranges::max(std::span(video).first(video.size() - late_count), {}, &PacketRecord::time_s).time_s;
   const double step_s = next.decoding_time_s - std::max(previous.decoding_time_s, shown_until_s);
   const bool is_hole = is_file_hole(layout, demuxer.get_source().get_size(), previous, next);
-  if (step_s > maximum_gap_s && !is_hole && !has_audio_between(sample, previous, next) &&
+  // The sample can begin after that frame, which indexing has included in the shift of a jump that it has found.
+  const bool is_known = std::ranges::any_of(layout.timestamp_jumps, [&](const TimestampJump& jump) {
+    return jump.position.offset > previous.offset && jump.position.offset <= next.offset;
+  });
+  if (step_s > maximum_gap_s && !is_known && !is_hole && !has_audio_between(sample, previous, next) &&
       std::abs(video.back().decoding_time_s - next.decoding_time_s) < maximum_confirming_duration_s) {
     throw Error(ErrorCode::source_damaged,
                 fmt::format("the file has no picture or sound here: its timestamps jump from {:.1f} s to {:.1f} s",
