@@ -146,6 +146,21 @@ TEST(SourceBitRateTest, LeavesOutTheOtherTracks) {
   }
 }
 
+TEST(SourceBitRateTest, ASilentSampleOfLosslessAudioCountsNoMoreThanALoudOne) {
+  const FilmWorkspace workspace;
+  // A sample's size limit ends a loud one after a second, and a silent one after two.
+  workspace.generate_film({"video.mkv", "-c:v libx264 -preset ultrafast -g 24 -sc_threshold 0 -b:v 3M", "-an", "24",
+                           "noise=alls=20:allf=t", 36});
+  workspace.run_command(
+      "ffmpeg -v error -i video.mkv -f lavfi -i \"aevalsrc='gte(t,6)*(random(0)-0.5)':c=5.1:s=48000:d=36\" -c:v copy "
+      "-c:a flac -sample_fmt s32 film.mkv");
+  const double expected_rate =
+      8.0 * static_cast<double>(std::filesystem::file_size(workspace.get_path("video.mkv"))) / 36;
+  const IndexedFilm film(workspace.get_path("film.mkv"));
+  EXPECT_NEAR(static_cast<double>(film.media.info.get_rendition(source_rendition).bits_per_second), expected_rate,
+              0.1 * expected_rate);
+}
+
 /// An MP4 index has only decoding times, whose distance from the presentation times varies with the frame rate.
 TEST(VariableRateSourceTest, HoldsEachFrameOnceIfTheIndexMisplacesKeyframes) {
   for (const std::string filter : {"select='lt(t,4)+not(mod(n,3))'", "select='gt(t,4)+not(mod(n,3))'"}) {

@@ -50,13 +50,14 @@ struct AudioSample {
   double duration_s = 0;
 };
 
-/// Adds the audio that follows `start` to `samples`, which are by stream index. It ends at a block that is not cached,
-/// if the cache is limited to those.
-void sample_audio(Demuxer& demuxer, const SeekPoint& start, std::vector<AudioSample>& samples) {
+/// Returns the audio that follows `start`, by stream index. It ends at a block that is not cached, if the cache is
+/// limited to those.
+std::vector<AudioSample> sample_audio(Demuxer& demuxer, const SeekPoint& start) {
   struct Progress {
     std::optional<double> time_s;
     double size = 0;
   };
+  std::vector<AudioSample> samples(demuxer.get_streams().size());
   std::vector<Progress> streams(samples.size());
   try {
     demuxer.seek_to_offset(start.offset);
@@ -81,20 +82,24 @@ void sample_audio(Demuxer& demuxer, const SeekPoint& start, std::vector<AudioSam
       throw;
     }
   }
+  return samples;
 }
 
+/// Each sample has the same weight. Its duration would favour silence, where `maximum_sample_size` lasts longest.
 std::vector<double> sample_audio_bit_rates(Demuxer& demuxer, const std::vector<SeekPoint>& starts) {
-  std::vector<AudioSample> samples(demuxer.get_streams().size());
   for (const SeekPoint& start : starts) {
     demuxer.get_source().prefetch_range(start.offset, maximum_sample_size / 4);
   }
+  std::vector<double> rates(demuxer.get_streams().size());
+  std::vector<int> sample_counts(rates.size());
   for (const SeekPoint& start : starts) {
-    sample_audio(demuxer, start, samples);
+    const std::vector<AudioSample> samples = sample_audio(demuxer, start);
+    for (std::size_t index = 0; index < rates.size(); ++index) {
+      if (const auto& [size, duration_s] = samples[index]; duration_s > 0) {
+        rates[index] += (8 * size / duration_s - rates[index]) / ++sample_counts[index];
+      }
+    }
   }
-  std::vector<double> rates;
-  std::ranges::transform(samples, std::back_inserter(rates), [](const AudioSample& sample) {
-    return sample.duration_s > 0 ? 8 * sample.size / sample.duration_s : 0;
-  });
   return rates;
 }
 
