@@ -1,4 +1,4 @@
-"""GStreamer's H.264 decoder in WebKitGTK, which from release 1.26 on fails at a missing frame."""
+"""B-frames in WebKitGTK, whose demuxer can delay them, and whose decoder from GStreamer 1.26 on needs every frame."""
 
 from harness.browser import format_release_video, make_numbered_film
 
@@ -24,3 +24,15 @@ def test_webkit_switches_from_the_source_without_a_restart(environment, host, tm
             timeout_s=90,
         )
         assert status["loadCount"] == start_count
+
+
+def test_webkit_shows_each_frame_of_a_source_with_b_frames_at_its_time(environment, host, tmp_path, open_page):
+    film = make_numbered_film(tmp_path / "film.mkv", 40, "848x480", format_release_video(120))
+    page = open_page(host, host.add_film(environment.start_swarm(film).torrent_path), "webkit")
+    page.run_script('await startPlayer({quality: "source"}); await waitForPlayback(0); video.pause();')
+    # Frames of each type in the first fragment, a seek point and the inside of a keyframe interval.
+    for frame_number in (1, 2, 3, 4, 240, 371):
+        page.run_script(
+            f"""player.seek({frame_number + 0.5} / 24);
+            await waitUntil(() => !video.seeking && Math.round(24 * readPictureS()) === {frame_number});"""
+        )

@@ -7,7 +7,7 @@ import type { Timeline } from "./timeline.js";
 import { TrackBuffer } from "./track_buffer.js";
 import type { VideoPlayhead } from "./video_playhead.js";
 import type { Viewing } from "./viewing.js";
-import { isWebKit } from "./webkit.js";
+import { advanceDecodingTimes, isWebKit, usesGStreamer } from "./webkit.js";
 
 const FORWARD_BUFFER_S = 30;
 /** Applies while a ManagedMediaSource asks for a pause in loading, which saves power. */
@@ -181,6 +181,7 @@ export class MediaPipeline {
       getBitsPerSecond: (id) => film.renditions.find((video) => video.id === id)?.bits_per_second ?? 0,
       isNeeded,
       createFiller,
+      convertSegment: usesGStreamer() && !createFiller ? advanceDecodingTimes : undefined,
       estimateByteCount: (durationS) => (durationS * this.#options.estimateBitsPerSecond()) / 8,
       onProgress,
       onSourceRefused,

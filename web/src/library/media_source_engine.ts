@@ -138,11 +138,13 @@ export class MediaSourceEngine implements Engine {
 
   selectTracks({ audioTrack, subtitleTrack }: TrackSelection): void {
     if (audioTrack !== undefined && audioTrack !== this.#audioTrack) {
+      const { video, playhead } = this.#context;
+      // Firefox never ends the film if the last frame is replaced after its demuxer has read it. In WebKit, the next
+      // switch would freeze the picture for as long as the film has played.
+      const needsSeek = isWebKit() || (this.#media?.pipeline.audio?.run.hasLastSegment === true && !video.ended);
       this.#audioTrack = audioTrack;
       this.#restartAudio();
-      const { playhead } = this.#context;
-      if (isWebKit() && playhead.startPositionS === undefined) {
-        // Otherwise the next switch freezes the picture for as long as the film has played.
+      if (needsSeek && playhead.startPositionS === undefined) {
         playhead.seek(playhead.getPositionS());
       }
     }

@@ -24,6 +24,7 @@ import { FleetClient, getFilmPath, type TokenSource } from "./fleet_client.js";
 import { MediaSourceEngine } from "./media_source_engine.js";
 import { NativeEngine } from "./native_engine.js";
 import { QualitySelector } from "./quality.js";
+import { SEGMENT_MISMATCH } from "./resource_progress.js";
 import { selectDefaultSubtitles, selectInitialTracks } from "./tracks.js";
 import { getSeekTargetS, VideoPlayhead } from "./video_playhead.js";
 import type { PlaybackState } from "./viewing.js";
@@ -348,7 +349,7 @@ export class Player extends EventTarget {
         this.#restartedAtMs = performance.now();
       } else if (error.code === "playback_failed" && this.#hasRenditionToTry()) {
         this.#failedRenditions.add(rendition === SOURCE_RENDITION ? rendition : displayedRendition);
-      } else {
+      } else if (error.code !== SEGMENT_MISMATCH) {
         throw error;
       }
       if (!this.#listeners.signal.aborted) {

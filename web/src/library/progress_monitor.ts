@@ -10,6 +10,8 @@ const STUCK_TIMEOUT_MS = 6000;
 const PROBE_DURATION_FACTOR = 10;
 const MAX_STUCK_TIMEOUT_MS = 30_000;
 const PROBE_DELAY_MS = 3000;
+/** A seek resets the browser's demuxers and decoders and keeps the buffer, so one is tried after this time. */
+const RESET_DELAY_MS = 3000;
 /** WebKit gets another play() once the position has not changed for this long. */
 const RESUME_DELAY_MS = 400;
 /** A longer time between two updates means that the page was suspended. */
@@ -25,6 +27,8 @@ export class ProgressMonitor {
   readonly #onFailure: (error: PlayheadError) => void;
   #previous = { positionS: NaN, timeMs: 0 };
   #stuckDurationMs = 0;
+  /** The position of the latest seek that was to end a stall. */
+  #resetPositionS = NaN;
   #probe?: DecoderProbe;
   #gapTimer?: ReturnType<typeof setTimeout>;
 
@@ -51,9 +55,14 @@ export class ProgressMonitor {
     this.#updateProbe();
     const probeDurationMs = this.#probe?.getDurationMs() ?? 0;
     const timeoutMs = Math.min(STUCK_TIMEOUT_MS + PROBE_DURATION_FACTOR * probeDurationMs, MAX_STUCK_TIMEOUT_MS);
-    if (this.#stuckDurationMs > timeoutMs / Math.min(video.playbackRate || 1, 1)) {
+    const slowdown = 1 / Math.min(video.playbackRate || 1, 1);
+    if (this.#stuckDurationMs > timeoutMs * slowdown) {
       const message = `the browser does not play the loaded media at ${positionS.toFixed(1)} s`;
       this.#onFailure(PlayheadError.createFatal("playback_failed", message));
+    } else if (this.#stuckDurationMs > RESET_DELAY_MS * slowdown && this.#mayReset(positionS)) {
+      this.#resetPositionS = positionS;
+      this.#stuckDurationMs = 0;
+      this.#playhead.seek(positionS);
     } else {
       if (this.#stuckDurationMs > RESUME_DELAY_MS && isWebKit()) {
         resumePausedPipeline(video);
@@ -65,6 +74,12 @@ export class ProgressMonitor {
   stop(): void {
     clearTimeout(this.#gapTimer);
     this.#probe?.stop();
+  }
+
+  /** A browser may move on by a few frames and stall again, which is the same stall. A seek can deadlock WebKit. */
+  #mayReset(positionS: number): boolean {
+    const isRepeated = Math.abs(positionS - this.#resetPositionS) < EMPTY_BUFFER_S;
+    return !isRepeated && this.#video.readyState > HTMLMediaElement.HAVE_NOTHING && !isWebKit();
   }
 
   /** WebKit on a phone loads no video that the user has not started, so its probe would never end. */

@@ -1,11 +1,10 @@
 import { concatenateBytes, PlayheadError, SOURCE_RENDITION, type Bytes } from "./api.js";
+import { BOX_HEADER_SIZE, readBoxType } from "./mp4_fragment.js";
 import type { ResourceRequest, Viewing } from "./viewing.js";
-
-const BOX_HEADER_SIZE = 8;
 
 /** A `skip` box in place of `free` marks a seek point whose first frame is no random access point. */
 function checkSourceSegment(firstBytes: Bytes): void {
-  if (new TextDecoder().decode(firstBytes.subarray(4, BOX_HEADER_SIZE)) === "skip") {
+  if (readBoxType(firstBytes) === "skip") {
     throw PlayheadError.createFatal("source_damaged", "a browser cannot decode this keyframe interval of the source");
   }
 }

@@ -38,6 +38,8 @@ export interface LoaderOwner {
   estimateByteCount: (durationS: number) => number;
   /** Returns a segment that stands in for missing media. Without it, a damaged segment leaves a gap. */
   createFiller?: (startS: number, endS: number, initSegment: Bytes) => Bytes;
+  /** Returns the bytes to append for a whole segment, as WebKit gets it. */
+  convertSegment?: (segment: Bytes, initSegment: Bytes) => Bytes;
   /** Called when a segment has been appended, or a takeover has been given up. */
   onProgress: () => void;
   /** Called when `source` cannot be shown at the segment that is needed next. Loading waits for another rendition. */
@@ -177,18 +179,21 @@ export class SegmentLoader {
     return index < this.#timeline.segmentCount && !this.#buffer.isFull && this.#owner.isNeeded(index);
   }
 
-  #startDownload(rendition: string, index: number, offset: number, signal: AbortSignal): SegmentDownload {
+  /** With `run`, it continues after the bytes that the run has of its incomplete segment. */
+  #startDownload(rendition: string, index: number, signal: AbortSignal, run?: SegmentRun): SegmentDownload {
     const leadS = this.#timeline.getStartS(index) - this.#owner.getPosition().positionS;
     const acceptsFragments = leadS < STREAMING_HORIZON_S && rendition !== SOURCE_RENDITION && !isWebKit();
     const expectedSize = (this.#owner.getBitsPerSecond(rendition) * this.#timeline.getDurationS(index)) / 8;
-    return new SegmentDownload(this.#viewing, { rendition, index, offset, acceptsFragments, expectedSize }, signal);
+    const { byteCount: offset = 0, streamedChunks } = run ?? {};
+    const request = { rendition, index, offset, streamedChunks, acceptsFragments, expectedSize };
+    return new SegmentDownload(this.#viewing, request, signal);
   }
 
   /** `downloads` holds the consecutive segments from the run's end on that have been requested already. */
   async #appendNextSegment(downloads: SegmentDownload[], signal: AbortSignal): Promise<void> {
     const { run } = this;
     const { rendition, endIndex } = run;
-    const download = downloads.shift() ?? this.#startDownload(rendition, endIndex, run.byteCount, signal);
+    const download = downloads.shift() ?? this.#startDownload(rendition, endIndex, signal, run);
     const initSegment = this.#viewing.fetchInitSegment(rendition);
     if (this.#owner.createFiller && this.#streamRendition === undefined) {
       const leadInBytes = await initSegment;
@@ -201,11 +206,18 @@ export class SegmentLoader {
     this.#beginStream(rendition, initBytes, signal);
     await download.waitUntil(() => {
       const chunks = download.chunks.splice(0);
-      const isJoined = chunks.length > 1 && isWebKit();
-      (isJoined ? [concatenateBytes(chunks)] : chunks).forEach((bytes) => this.#appendBytes(bytes));
+      if (chunks.length > 0) {
+        run.streamedChunks = download.isBeingEncoded ? [...run.streamedChunks, ...chunks] : [];
+      }
+      if (isWebKit() && chunks.length > 0) {
+        const segment = concatenateBytes(chunks);
+        this.#appendBytes(this.#owner.convertSegment?.(segment, initBytes) ?? segment);
+      } else {
+        chunks.forEach((bytes) => this.#appendBytes(bytes));
+      }
       const isEnding = download.remainingCount <= this.#owner.estimateByteCount(REQUEST_OVERLAP_S);
       if (isEnding && downloads.length === 0 && this.#shouldRequest(endIndex + 1)) {
-        downloads.push(this.#startDownload(rendition, endIndex + 1, 0, signal));
+        downloads.push(this.#startDownload(rendition, endIndex + 1, signal));
       }
       return false;
     });
@@ -291,7 +303,7 @@ export class SegmentLoader {
       await latest?.waitUntil(() => false);
       if (!wasEstimated) {
         startedAtMs = performance.now();
-        const download = this.#startDownload(rendition, endIndex, 0, signal);
+        const download = this.#startDownload(rendition, endIndex, signal);
         await this.#waitUntilPlayable(download, endIndex);
         await initSegment;
         downloads.push(download);

@@ -1,3 +1,4 @@
+import type { Bytes } from "./api.js";
 import type { Timeline } from "./timeline.js";
 
 /** Frames this close to the playhead may be in the decoder already, and replacing them freezes the picture. */
@@ -21,6 +22,8 @@ export interface Position {
 export class SegmentRun {
   /** The bytes of the segment at `endIndex` that have been appended. */
   byteCount = 0;
+  /** The last of those, if they came from a streamed response. */
+  streamedChunks: Bytes[] = [];
   readonly #timeline: Timeline;
   readonly #firstIndex: number;
   /** The rendition of each segment from `#firstIndex` up to and including `endIndex`. */
@@ -49,9 +52,15 @@ export class SegmentRun {
     return this.endIndex >= this.#timeline.segmentCount;
   }
 
+  /** Whether any byte of the film's last segment has been appended. */
+  get hasLastSegment(): boolean {
+    return this.endIndex + Math.sign(this.byteCount) >= this.#timeline.segmentCount;
+  }
+
   completeSegment(): void {
     this.#renditions.push(this.rendition);
     this.byteCount = 0;
+    this.streamedChunks = [];
   }
 
   /** Call it with the end of the buffer just after the segment at `index` has been appended. */
@@ -65,6 +74,7 @@ export class SegmentRun {
   replaceFrom(index: number, rendition: string): void {
     this.#renditions.splice(index - this.#firstIndex, Infinity, rendition);
     this.byteCount = 0;
+    this.streamedChunks = [];
   }
 
   getRenditionAt(positionS: number): string | undefined {

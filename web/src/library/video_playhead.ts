@@ -27,6 +27,7 @@ export class VideoPlayhead {
   /** The target of the seek in progress, if the library knows of it. */
   #seekTargetS = NaN;
   #isSeekingToEnd = false;
+  #hasRepeatedSeek = false;
   /** The `currentTime` of the video element without media at the latest seek(). */
   #earlyTimeS = 0;
   /** The latest `currentTime` that getPositionS() has read, except for the 0 that WebKitGTK can report after an error. */
@@ -70,6 +71,7 @@ export class VideoPlayhead {
       this.#setCurrentTime(timeS);
       this.#seekTargetS = this.#video.currentTime;
       this.#isSeekingToEnd = isSeekingToEnd;
+      this.#hasRepeatedSeek = false;
     } else {
       this.#earlyTimeS = this.#video.currentTime;
     }
@@ -121,6 +123,12 @@ export class VideoPlayhead {
     }
     this.#seekTargetS = NaN;
     if (this.#isSeekingToEnd && video.paused && !video.ended) {
+      if (video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA && !this.#hasRepeatedSeek) {
+        // WebKitGTK ends a seek that has waited for its media before it decodes the frame.
+        this.seek(this.#durationS);
+        this.#hasRepeatedSeek = true;
+        return;
+      }
       this.#seekTargetS = video.duration;
       this.#setCurrentTime(video.duration);
     }

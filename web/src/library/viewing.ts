@@ -16,6 +16,7 @@ import {
 } from "./api.js";
 import type { FleetClient } from "./fleet_client.js";
 import { CONNECTION_RELEASED, HeldRequests } from "./held_requests.js";
+import { ResourceProgress } from "./resource_progress.js";
 import { closeViewing, openViewing, type OpenReply, type OpenRequest } from "./viewing_api.js";
 
 export type PlaybackState = "playing" | "paused" | "waiting";
@@ -46,6 +47,8 @@ export interface ResourceRequest {
   path: string;
   /** The first byte that is needed. */
   offset: number;
+  /** The last bytes before `offset`, if they came from a streamed response. */
+  streamedChunks?: Bytes[];
   /** Whether a segment that is being encoded should arrive fragment by fragment. */
   acceptsFragments?: boolean;
 }
@@ -159,16 +162,16 @@ export class Viewing {
   }
 
   /**
-   * Passes a resource to `onChunk`. Every host has the same bytes, so a retry continues where the previous attempt ended.
+   * Passes a resource to `onChunk`. Every host has the same saved bytes, so a retry continues after those that have come.
    * Throws only if `signal` aborts, the viewing is closed, or an error is not retryable.
    */
   async streamResource(request: ResourceRequest, signal: AbortSignal, onChunk: ChunkHandler): Promise<void> {
-    const { path, offset, acceptsFragments } = request;
+    const { path, offset, streamedChunks, acceptsFragments } = request;
     const isSegment = /\/\d+\.\w+$/.test(path);
     const isVideoSegment = isSegment && path.startsWith(`${this.#options.getPlayhead().rendition}/`);
-    const progress = { offset, size: Infinity };
+    const progress = new ResourceProgress(offset, streamedChunks);
     const throwIfAborted = (): void => [signal, this.#closing.signal].forEach((each) => each.throwIfAborted());
-    while (progress.offset < progress.size) {
+    for (;;) {
       // A seek's first request gets the most recently used connection, which has left TCP's slow start. `source` needs
       // that, so it does not yield to the statement. A transcode gains more from an early statement.
       if (!path.startsWith(`${SOURCE_RENDITION}/`) || performance.now() < this.#scrubEndsAtMs) {
@@ -252,7 +255,7 @@ export class Viewing {
 
   async #downloadBody(
     url: string,
-    progress: { offset: number; size: number },
+    progress: ResourceProgress,
     signal: AbortSignal,
     isMeasured: boolean,
     onChunk: ChunkHandler,
@@ -263,16 +266,17 @@ export class Viewing {
     signal.addEventListener("abort", abortRequest);
     this.#requests.add(request);
     try {
-      const headers = progress.offset > 0 ? { Range: `bytes=${progress.offset}-` } : undefined;
+      const { resumeOffset } = progress;
+      const headers = resumeOffset > 0 ? { Range: `bytes=${resumeOffset}-` } : undefined;
       const requestedAtMs = performance.now();
       const response = await checkResponse(
         await this.#heldRequests.trackResponse(request, fetch(url, { headers, signal: request.signal })),
       );
       const startedAtMs = performance.now();
       // A reverse proxy may ignore the range, or drop the length.
-      let offset = response.status === 206 ? progress.offset : 0;
+      let offset = response.status === 206 ? resumeOffset : 0;
       const length = response.headers.has("Content-Encoding") ? null : response.headers.get("Content-Length");
-      progress.size = offset + Number(length ?? Infinity);
+      const endOffset = offset + Number(length ?? Infinity);
       const [holdS, size] = [(startedAtMs - requestedAtMs) / 1000, Number(length)];
       const isStreamed = response.headers.has("Playhead-Streamed");
       const transfer: Transfer = { holdS, size, byteCount: 0, durationS: 0, isComplete: false, isStreamed };
@@ -281,19 +285,21 @@ export class Viewing {
         write: (chunk) => {
           clearTimeout(idleTimer);
           idleTimer = setTimeout(abortRequest, HELD_REQUEST_TIMEOUT_MS);
-          const newBytes = chunk.subarray(Math.min(progress.offset - offset, chunk.length));
+          const newBytes = progress.addChunk(offset, chunk, isStreamed);
           offset += chunk.length;
-          progress.offset += newBytes.length;
           transfer.byteCount += chunk.length;
           transfer.durationS = (performance.now() - startedAtMs) / 1000;
-          transfer.isComplete = offset >= progress.size;
+          transfer.isComplete = offset >= endOffset;
           if (isMeasured) {
             this.#options.onTransfer(transfer);
           }
-          onChunk(newBytes, length === null ? undefined : progress.size - offset, isStreamed);
+          if (newBytes.length > 0) {
+            onChunk(newBytes, length === null ? undefined : endOffset - offset, isStreamed);
+          }
         },
       });
       await response.body?.pipeTo(sink);
+      progress.checkSize(offset);
     } finally {
       clearTimeout(idleTimer);
       signal.removeEventListener("abort", abortRequest);

@@ -1,13 +1,39 @@
 /** Defects of WebKitGTK that no API reveals. */
+import { concatenateBytes, type Bytes } from "./api.js";
+import { encodeFragment, parseSamples, readTimescale } from "./mp4_fragment.js";
 import type { VideoPlayhead } from "./video_playhead.js";
 
 /** A shorter wait loses less film than another seek would cost. */
 const MIN_WAIT_MS = 500;
 /** A first frame that takes longer than this after the metadata is waiting for its segment. */
 const FIRST_FRAME_TIMEOUT_MS = 3000;
+/** It exceeds any ordinary reordering of frames. */
+const DECODING_LEAD_S = 0.5;
+/** The decoding times at the film's start cannot be negative, so they are divided by this instead. */
+const START_COMPRESSION_FACTOR = 16;
 
 export function isWebKit(): boolean {
   return /AppleWebKit\/(?!.*Chrome\/)/.test(navigator.userAgent);
+}
+
+/** WebKit on Linux plays with GStreamer. */
+export function usesGStreamer(): boolean {
+  return isWebKit() && navigator.userAgent.includes("Linux");
+}
+
+/**
+ * GStreamer delays the frames of a fragment by its largest negative composition offset. This returns the video `segment`
+ * with earlier decoding times, which leave no offset negative. A transcode needs them too, so that they ascend at a switch.
+ * Within a fragment they would have to differ by the frames' durations, so each frame gets its own.
+ */
+export function advanceDecodingTimes(segment: Bytes, initSegment: Bytes): Bytes {
+  const lead = DECODING_LEAD_S * readTimescale(initSegment);
+  const advanceTime = (time: number): number => Math.floor(Math.max(time - lead, time / START_COMPRESSION_FACTOR));
+  return concatenateBytes(
+    parseSamples(segment).map((sample) =>
+      encodeFragment([{ ...sample, decodingTime: advanceTime(sample.decodingTime) }]),
+    ),
+  );
 }
 
 /** During a wait, its clock may run on and a new rate is lost. A seek to the position of the wait corrects both. */

@@ -24,3 +24,35 @@ test("the position follows any other change of currentTime", () => {
     assert.equal(playhead.getPositionS(), video.currentTime);
   }
 });
+
+globalThis.HTMLMediaElement = class {
+  static HAVE_NOTHING = 0;
+  static HAVE_FUTURE_DATA = 3;
+};
+
+for (const [readyStates, expectedTimesS] of [
+  [[4], [119.97, 120]],
+  [
+    [2, 4],
+    [119.97, 119.97, 120],
+  ],
+  [
+    [2, 2],
+    [119.97, 119.97, 120],
+  ],
+]) {
+  test(`a paused seek to the end is repeated once if it ends without its frame: readyState ${readyStates}`, () => {
+    const { video, playhead } = createPlayhead(21);
+    const timesS = [];
+    Object.defineProperty(HTMLMediaElement.prototype, "currentTime", {
+      configurable: true,
+      set: (timeS) => void timesS.push((video.currentTime = timeS)),
+    });
+    Object.assign(video, { readyState: 4, paused: true, duration: 120 });
+    playhead.seek(120);
+    for (video.readyState of readyStates) {
+      playhead.finishSeek();
+    }
+    assert.deepEqual(timesS, expectedTimesS);
+  });
+}

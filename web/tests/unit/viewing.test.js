@@ -7,6 +7,7 @@ import { Viewing } from "../../src/library/viewing.ts";
 import { fetchWaitStatus } from "../../src/library/viewing_api.ts";
 
 const SEGMENT_PATH = "720p/3.m4s";
+const STREAMED = { headers: { "Playhead-Streamed": "true" } };
 const { signal } = new AbortController();
 
 function createRefusal(error, details = {}) {
@@ -71,30 +72,61 @@ test("a request that a seek has made stale is repeated with the new generation",
   assert.equal(await fetchSegment(viewing), "http://a/v1/viewings/1/720p/3.m4s?generation=2");
 });
 
-test("a streamed response that is reset continues with a range, and is marked as no measurement", async (context) => {
-  const { fleet, viewing } = await openViewing(context);
-  const parts = ["ab"];
+/** Returns a response that is reset after `parts`. */
+function createBrokenResponse(parts, init) {
   const pull = (controller) =>
-    parts.length > 0 ? controller.enqueue(Buffer.from(parts.pop())) : controller.error(new TypeError("reset"));
-  fleet.intercept = ({ method, headers }) => {
-    if (method === "GET") {
-      return headers?.Range === "bytes=2-"
-        ? new Response("cd", { status: 206 })
-        : new Response(new ReadableStream({ pull }, { highWaterMark: 0 }), {
-            headers: { "Playhead-Streamed": "true" },
-          });
-    }
-  };
+    parts.length > 0 ? controller.enqueue(Buffer.from(parts.shift())) : controller.error(new TypeError("reset"));
+  return new Response(new ReadableStream({ pull }, { highWaterMark: 0 }), init);
+}
+
+/** Returns the chunks of a segment whose requests get `responses`, and the Range header of each request. */
+async function streamSegment(context, responses, request = { offset: 0 }) {
+  const { fleet, viewing } = await openViewing(context);
+  fleet.intercept = ({ method }) => method === "GET" && responses.shift();
   const chunks = [];
-  const request = { path: SEGMENT_PATH, offset: 0, acceptsFragments: true };
-  await viewing.streamResource(request, signal, (chunk) => chunks.push(new TextDecoder().decode(chunk)));
+  const addChunk = (chunk) => chunks.push(new TextDecoder().decode(chunk));
+  await viewing.streamResource({ path: SEGMENT_PATH, acceptsFragments: true, ...request }, signal, addChunk);
+  const requests = fleet.requests.filter(({ method }) => method === "GET");
+  assert.match(requests[0].url, /\?generation=1&stream=true$/);
+  return { chunks, ranges: requests.map(({ headers }) => headers?.Range), transfers: fleet.transfers };
+}
+
+test("a streamed response that is reset is requested again, and is marked as no measurement", async (context) => {
+  const responses = [createBrokenResponse(["ab"], STREAMED), new Response("abcd")];
+  const { chunks, ranges, transfers } = await streamSegment(context, responses);
   assert.deepEqual(chunks, ["ab", "cd"]);
-  assert.match(fleet.requests.find(({ method }) => method === "GET").url, /\?generation=1&stream=true$/);
+  assert.deepEqual(ranges, [undefined, undefined]);
   assert.deepEqual(
-    fleet.transfers.map(({ isStreamed }) => isStreamed),
+    transfers.map(({ isStreamed }) => isStreamed),
     [true, false],
   );
 });
+
+test("streamed bytes are requested until a saved segment has confirmed them", async (context) => {
+  const { chunks, ranges } = await streamSegment(context, [
+    createBrokenResponse(["ab", "c"], STREAMED),
+    createBrokenResponse(["a", "bcd"], STREAMED),
+    createBrokenResponse(["ab"]),
+    createBrokenResponse(["c", "de"], { status: 206 }),
+    new Response("f", { status: 206 }),
+  ]);
+  assert.deepEqual(chunks, ["ab", "c", "d", "e", "f"]);
+  assert.deepEqual(ranges, [undefined, undefined, undefined, "bytes=2-", "bytes=5-"]);
+});
+
+for (const [difference, savedBytes] of [
+  ["first byte", "Xbcd"],
+  ["last streamed byte", "abXd"],
+  ["length", "ab"],
+]) {
+  test(`a saved segment with another ${difference} is not joined to the streamed bytes`, async (context) => {
+    const expectedError = { code: "segment_mismatch" };
+    const responses = [createBrokenResponse(["a", "bc"], STREAMED), new Response(savedBytes)];
+    await assert.rejects(streamSegment(context, responses), expectedError);
+    const request = { offset: 3, streamedChunks: [Buffer.from("a"), Buffer.from("bc")] };
+    await assert.rejects(streamSegment(context, [new Response(savedBytes, STREAMED)], request), expectedError);
+  });
+}
 
 for (const honoursRange of [true, false]) {
   test(`a cut body continues at its next byte, with a host that ${honoursRange ? "honours" : "ignores"} ranges`, async (context) => {
