@@ -5,6 +5,7 @@
 #include <set>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "media/ladder.hpp"
 
@@ -429,6 +430,17 @@ TEST_F(LinkPolicyTest, SwitchWaitsForAHeldRequestAndKeepsTheOrderOfItsOwn) {
   advance_time(3s);
   EXPECT_TRUE(first.has_ended && second.has_ended && first.action == serve && second.action == serve);
   EXPECT_THAT(started_renditions, ElementsAre("1080p", "360p"));
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST_F(LinkPolicyTest, AbandonedSwitchToAHigherRenditionWithAShortBufferCausesNoStall) {
+  play_segment("720p");
+  Request& abandoned = begin_request("1080p", next_index);
+  advance_time(1s);
+  ASSERT_FALSE(abandoned.has_ended);
+  end_request(abandoned);
+  play_segments("720p", 5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stalled_s, 0), "stalled_s");
 }
 
 class HoppingTest : public LinkPolicyTest, public testing::WithParamInterface<std::tuple<int, double>> {};

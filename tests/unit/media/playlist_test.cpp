@@ -3,6 +3,7 @@
 #include <set>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "media/dash_manifest.hpp"
 #include "media/dash_subtitles.hpp"
@@ -117,6 +118,16 @@ TEST(PlaylistTest, AdaptiveLinkOmitsTranscodesThatTheSourceReplaces) {
 TEST(PlaylistTest, AdaptiveLinkOmitsTranscodesThatDeclareAHigherPeakThanTheSource) {
   EXPECT_EQ(list_link_videos_beside(3'300'000, "avc1.640028", 3'600'000), "source: source 480p 360p");
   EXPECT_EQ(list_link_videos_beside(6'000'000, "avc1.640028", 6'500'000), "1080p: 720p source 480p 360p");
+}
+
+// An expected failure; see docs/known-issues.md.
+TEST(PlaylistTest, AdaptiveLinkBeginsWithOneSegmentAlthoughTheFirstKeyframeIntervalIsLong) {
+  FilmInfo info{{.frame_count = 5 * 48}, build_video_ladder(1920, 1080)};
+  info.timeline.set_cuts({.first_frames = {0, 48, 96, 144, 192}, .seek_points = {SegmentIndex(0)}});
+  info.renditions.push_back({source_rendition, RenditionKind::video, 3'300'000, "avc1.640028"});
+  const PlaylistEntries entries = list_entries(info.timeline, list_link_videos(info).front(), {.has_intervals = true});
+  const std::int64_t segment_count = entries.boundaries.at(1) - entries.boundaries.at(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(segment_count, 1), "segment_count");
 }
 
 TEST(PlaylistTest, SurroundSoundIsASecondGroupForEveryVideo) {
