@@ -120,7 +120,7 @@ A test in virtual time failed without this.
 From 76 s on, no host logged `source_at_risk` for it. Two guesses were that the survey of the first 16 hosts misses the old holders, or that only the `LibrarySource` lacks them.
 
 The first is too rare: all three holders drop out of the first 16 for about one film in 30,000. The missing `source_at_risk` says that the library's view was right, so the source did not use it, and only a
-source without metainfo does that. A doubling of 48 hosts, with the logs kept, showed how it gets there. Three of the 48 new hosts joined a swarm. One did so 85 ms after it had registered, when it knew 16 of 53 hosts, and another logged `swarm_unavailable` as early.
+source without metainfo does that. A doubling of 48 hosts, with the logs kept, showed how it gets there. Three of the 48 new hosts joined a swarm. One did so 85 ms after it had registered, when it knew 16 of 53 hosts.
 
 1. A host registers before it reads the list of hosts, because a cold start needs registered relays. Other hosts hand it films from that moment on.
 2. It looks for the torrent on the hosts that it knows, finds none, and gets the magnet link from etcd. It misses the film's index in the same way, and begins to index it again.
