@@ -46,7 +46,10 @@ for (const [readyStates, expectedTimesS] of [
     const timesS = [];
     Object.defineProperty(HTMLMediaElement.prototype, "currentTime", {
       configurable: true,
-      set: (timeS) => void timesS.push((video.currentTime = timeS)),
+      set(timeS) {
+        video.currentTime = timeS;
+        timesS.push(timeS);
+      },
     });
     Object.assign(video, { readyState: 4, paused: true, duration: 120 });
     playhead.seek(120);
