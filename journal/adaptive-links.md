@@ -99,7 +99,7 @@ pinned the playhead, and another track waited 4.4 s behind it. The wait now rest
 | GStreamer starts after 9 to 11 s | It stays paused until its buffer is full, and had requested segment 15 by 10 s. The first hold, 0.8 s for 285 kB, sends it to 480p and 360p, each with a new run. The encoder then made a segment every 0.5 s |
 | Shaka stays low | It starts at 360p. Its first 13 segments of 70 to 100 kB were each held for 0.2 to 0.6 s, which looks like 2 Mbit/s. Later ones took 0.09 s, but it moved to 480p only after 19 s |
 
-Both need the encoder to be ahead of the player's first requests. Neither is fixed.
+Both need the encoder to be ahead of the player's first requests; the later sections have the outcome.
 
 ## GStreamer's start was the subtitles
 
@@ -130,3 +130,78 @@ A streamed response that fails is reset, after which FFmpeg skips the rest and n
 | `CMSD-Dynamic: rd`, the hold itself | Shaka parses it, and its estimator does not use it |
 | Answer a finished hold with 503, which GStreamer repeats after 10 ms with a new timer | It depends on one version's retry rule |
 | Start the first variant's encoder when the link is made, as a link with one rendition does | It is why hls.js started 0.5 s sooner with fd916d25. Shaka and VLC begin with other variants, and would discard the work |
+
+## Waits of five players on a busy machine
+
+Seconds until the picture moves, at 20 Mbit/s and 40 ms (`bench/link_waits.py`). Each cell has the range of 2 starts, and then the median and maximum of 8 seeks.
+The films are kept 1080p H.264 with nothing saved, copied audio, and keyframes up to 10 s apart. Host and player shared four cores of a Xeon with a load of 30 to 200, so
+small differences mean nothing. fd916d25's link is one transcode, which it starts when the link is made.
+
+| Film | Player | Playhead | fd916d25 | nginx, all saved |
+|---|---|---|---|---|
+| 8.8 Mbit/s | hls.js | 1.1–1.4; 1.0 / 3.1 | 0.7–0.8; 1.5 / 3.2 | 0.5–0.6; 0.6 / 0.8 |
+| | Shaka | 0.7–1.1; 2.0 / 3.5 | 0.5; 2.3 / 4.6 | 0.3; 1.2 / 1.6 |
+| | GStreamer | 2.7–2.9; 2.7 / 6.7 | 7.6–8.6; 6.6 / 9.7 | 6.3; 5.3 / 6.5 |
+| | mpv | 1.3–1.4; 1.0 / 1.7 | 1.2–1.5; 1.3 / 2.2 | It cannot seek |
+| | VLC | 2.2–2.5; 5.9 / 7.6 | 1.8–2.4; 6.2 / 8.1 | 1.6–1.7; 5.5 / 7.4 |
+| 3.3 Mbit/s, three runs at once | hls.js | 2.3; 2.4 / 4.0 | 0.8–1.0; 1.8 / 2.4 | Not run |
+| | Shaka | 1.1–1.3; 2.3 / 5.1 | 0.6; 3.7 / 4.6 | Not run |
+| | GStreamer | 2.6; 2.6 / 4.1 | 11.6–18.5; 7.4 / 12.2 | Not run |
+| | mpv | 0.8–0.9; 0.7 / 1.9 | 1.4–1.5; 1.8 / 2.2 | Not run |
+| | VLC | 2.0–2.1; 2.7 / 4.2 | 2.2–3.0; 3.7 / 10.1 | Not run |
+
+## Clipped cues for GStreamer
+
+| Option | Verdict |
+|---|---|
+| Longer subtitle entries | Each track's threshold is 1.5 of its entries, so it still needs several requests, each behind a held one |
+| Make a kept film's stereo track without a run | It frees a connection, but audio requests could no longer steer, and a film that is not kept gains nothing |
+| Cut each cue at its segment's ends, as the DASH manifest does | Chosen, for GStreamer alone: RFC 8216 requires a cue's whole time in each segment |
+
+With transcoded audio and cues of 20 s, in alternation on a busy machine, it started after 7.8, 6.2 and 6.4 s before, and 4.2, 2.9 and 3.0 s after. In 20 runs on an idle one it started after 3.4 s.
+With the film of one clip, both builds took 2.8 to 3.6 s, which I first took for no gain; only the film of several clips shows the delay.
+
+What is left, in one trace of 3.7 s: 1.3 s until the first segment in 720p; 1.1 s for a new run in 360p, because that hold looked like a slow connection; and 1.2 s in which each subtitle request
+still waits for one held request. With prepared starts it takes 1.8 s.
+
+## Where hls.js's start goes
+
+It starts 3.1 to 3.6 s after loading at 12 Mbit/s, where fd916d25's link took 0.8 s. The first keyframe interval has 4.1 MB, which take 2.75 s, and nginx needs the same 3.2 s. So the host adds nothing, and
+only a smaller first entry can help.
+
+| Option | Why it was not built |
+|---|---|
+| List the first interval by segments, and redirect a switch or seek into it to a pre-roll | Shaka sets its timestamp offset from each entry's first sample, and hls.js does so once they differ by an entry's duration (both from their source). A pre-roll would shift the picture against the sound |
+| One segment, and then the whole interval as the second entry | The 2.75 s would come during playback, with 1 s of buffer |
+| Begin with a transcode | Each start would take an encoder, at 480p in this film, and the switch to `source` would then need the whole interval with a short buffer |
+| Start the encoder when the link is made | It helps only links that begin with a transcode. Prepared starts already give those 0.6 s, and Shaka 0.4 s and 1080p |
+
+Shaka's gap on this film, 1.2 against 0.6 s, was mostly the machine's load: 0.6 s on an idle one. It takes its first sample from the request to the first 16 kB, weighted by that time. The holds of its first
+segments weigh about 3 s, a later segment 0.1 s, and the slower average has a half-life of 5 s of transfer. No header or padding hides a hold from it.
+
+## Freezes on a busy host
+
+With three runs on four busy cores, hls.js froze for 8.2, 4.0 and 8.1 s, all within about 20 s of the start. I had blamed x264 below real time, but 720p kept up: holds of 0.3 to 0.7 s for segments of 1 to 2 s. hls.js subtracts its
+usual time to the first byte, so it measured 12 Mbit/s and asked for 1080p with about 2 s of buffer. The encoder followed and began with a pre-roll. The player gave up after 1 to 1.7 s and fell to 360p, which needed
+another pre-roll of 1.5 to 2.2 s. Then it tried again.
+
+| Option | Why it was not built |
+|---|---|
+| Do not follow an up-switch with a short buffer | The player still gives up, and falls to 360p instead of the rendition that is being made |
+| Refuse it | hls.js never tries a refused variant again (`errorPenaltyExpireMs` is 0), so a busy minute would cost the film its quality |
+| Pace held responses until the buffer is 6 s | Not tried. It would keep the player's estimate below the next rung, and Shaka lower for longer |
+| Keep the decoder when a run changes its rendition | Not tried. It would remove the pre-rolls, which are probably most of the freeze |
+
+## After a lost site
+
+| Fault | Cause | Change |
+|---|---|---|
+| A run that nobody needed | A playhead that had yet to follow saved segments moved with the player in its old rendition, and so passed its run's cursor | It makes no statement until it follows, and a timer follows a player that pauses meanwhile |
+| A stalled player's switch was delayed | One late request with over 6 s of buffer counts as a pause, which keeps the buffer. After a timeout of 10 s it was a stall | A second clock assumes no pause, and limits the delay of any request that the player may need. Probes use the first |
+| A playhead paused for a moment after each long hold | Its idle time counted from the statement before the hold | It also counts from the hold's end |
+
+My first version released the encoder whenever a player replaced its request with `source`. In a scaled run `source` is the lowest variant, and a player that abandons a cold transcode after 1 s would have restarted
+it at every segment. Only a return to a higher `source` does so now.
+
+The change from `source` to 360p is not fixed. The simulated player counts its timeout as a slow transfer, which hls.js does not do without a first byte. Real players change less often: hls.js in none of 4 hangs but in the one
+kill, Shaka in 1 of 4 hangs. That was too little evidence to change the model. A host cannot tell such a switch from one for a slow connection, and refusing it would cost a stalled player time and hls.js the variant.

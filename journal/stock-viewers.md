@@ -52,3 +52,11 @@ counts as the stream continuing. It refuses only probes: a real switch can arriv
 | A seek in 720p waited 3.3 s | The simulated player fetched from the keyframe of `source`, its limit, although it was playing a transcode | It begins where its current rendition does, as real players do |
 
 A delay of 1.5 s for the second case let a probe through, because a player with a full buffer makes its next request after 2 s.
+
+## On 1,000 scaled hosts
+
+Twelve runs of 2160p HDR were split "without a cause". Their stock players stalled for 0.1 to 0.4 s at each segment, or gained as much. The host and the checker each call a deviation of over 1 s a change,
+but from different requests, so they crossed that limit at different times. The checker now keeps the clock of every request that no later one has deviated from, and accepts a change that names the player for 2 s after one of
+them is left. Recording the stalls as causes would have missed the player that read ahead.
+
+Scaling turns a link's ladder upside down. In a run of 18 hosts, the stock viewers of H.264 films requested only `source`, 37,417 times, because every transcode declared more. So no scaled run shows the overload after a lost site.
