@@ -33,9 +33,9 @@ WAIT_PARTS = ["open", "seek_point", "segment", "earlier_segment", "refused", "ab
 def read_machine_counters() -> dict[str, float]:
     ticks = map(float, Path("/proc/stat").read_text().split()[1:])
     counters = {"time": time.time(), **dict(zip(CPU_STATES, ticks)), "playhead": 0}
-    for path in Path("/proc").glob("[0-9]*/stat"):
+    for path in Path("/proc").glob("[0-9]*"):
         with suppress(ProcessLookupError, FileNotFoundError):
-            name, _, fields = path.read_text().rpartition(") ")
+            name, _, fields = (path / "stat").read_text().rpartition(") ")
             if name.endswith(("(playhead", "(playhead-worker")):
                 counters["playhead"] += sum(map(float, fields.split()[11:15]))
     for resource in ("cpu", "io"):
