@@ -14,10 +14,11 @@ inline constexpr int codec_thread_count = 4;
 inline constexpr double base_rate_factor = 20;
 
 /// VBV is not deterministic with threads. With B-frames, FFmpeg-based players show the video two frames late.
-/// See journal/x264-settings.md and journal/first-fragment.md.
+/// See journal/x264-settings.md, journal/first-fragment.md and journal/cold-wait-phases.md.
 inline constexpr const char* x264_options =
     "preset=superfast,x264-params=sliced-threads=0:lookahead-threads=1:cpu-independent=1:keyint=infinite:scenecut=0:"
-    "stitchable=1:force-cfr=1:bframes=0:sync-lookahead=0:rc-lookahead=3:mbtree=1:subme=1:aq-strength=0.7";
+    "stitchable=1:force-cfr=1:bframes=0:sync-lookahead=0:rc-lookahead=3:mbtree=1:subme=1:aq-strength=0.7:"
+    "partitions=i8x8";
 
 /// This zone makes the first frame no better than the last one of the preceding segment.
 inline constexpr const char* x264_first_frame_zone = "0\\,0\\,b=0.8";
