@@ -12,7 +12,8 @@ CLIP_DURATION_S = sum(KEYFRAME_INTERVALS_S)
 X264_OPTIONS = "-pix_fmt yuv420p -c:v libx264 -preset faster -sc_threshold 0"
 X265_OPTIONS = "-pix_fmt yuv420p10le -c:v libx265 -forced-idr 1 -x265-params log-level=error:scenecut=0:open-gop=0"
 SDR_OPTIONS = "-color_primaries bt709 -color_trc bt709 -colorspace bt709"
-HDR_OPTIONS = "-color_primaries bt2020 -color_trc smpte2084 -colorspace bt2020nc"
+# FFmpeg 7 ignores the output options -color_primaries and -color_trc.
+HDR_OPTIONS = "-colorspace bt2020nc -bsf:v hevc_metadata=colour_primaries=9:transfer_characteristics=16"
 
 
 @dataclass(frozen=True)

@@ -31,8 +31,8 @@ def write_film(path: Path, duration_s: int, keyframe_interval_s: float) -> None:
     ffmpeg = ["ffmpeg", "-v", "error", "-f", "lavfi"]
     video_options = (
         "-i testsrc2=s=3840x2160:r=24,noise=c0s=12:c0f=t -c:v libx265 -preset ultrafast -b:v 40M -pix_fmt yuv420p10le"
-        f" -g {round(24 * keyframe_interval_s)} -color_primaries bt2020 -color_trc smpte2084 -colorspace bt2020nc"
-        " -x265-params log-level=0"
+        f" -g {round(24 * keyframe_interval_s)} -x265-params log-level=0"
+        " -colorspace bt2020nc -vf setparams=color_primaries=bt2020:color_trc=smpte2084"
     )
     run_command(*ffmpeg, *video_options.split(), "-t", str(CLIP_DURATION_S), clip)
     run_command(*ffmpeg, *f"-i anoisesrc=r=48000:d={duration_s} -ac 6 -b:a 640k".split(), audio)

@@ -7,7 +7,8 @@ from harness.browser import list_keyframe_times, make_numbered_film
 
 CLIP_DURATION_S = 60
 KEYFRAME_OPTIONS = "-g 9999 -force_key_frames " + ",".join(map(str, list_keyframe_times(CLIP_DURATION_S)))
-HDR_OPTIONS = "-color_primaries bt2020 -color_trc smpte2084 -colorspace bt2020nc"
+# FFmpeg 7 ignores the output options -color_primaries and -color_trc.
+HDR_OPTIONS = "-colorspace bt2020nc -bsf:v hevc_metadata=colour_primaries=9:transfer_characteristics=16"
 # The size, the pixel format and the encoder's options.
 FORMATS = {
     "1080p": ("1920x1080", "yuv420p", "-c:v libx264 -preset veryfast -sc_threshold 0 -b:v 8800k"),

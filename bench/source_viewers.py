@@ -36,7 +36,8 @@ RANGE_SIZE = 1 << 20
 CLIP_OPTIONS = {
     "sdr": "-i testsrc2=s=1920x800:r=24,noise=c0s=9:c0f=t -c:v libx264 -preset superfast -b:v 7400k -g 96",
     "hdr": "-i testsrc2=s=3840x2160:r=24,noise=c0s=9:c0f=t -c:v libx265 -preset ultrafast -b:v 20M -g 48"
-    " -pix_fmt yuv420p10le -color_primaries bt2020 -color_trc smpte2084 -colorspace bt2020nc -x265-params log-level=0",
+    " -pix_fmt yuv420p10le -x265-params log-level=0"
+    " -colorspace bt2020nc -vf setparams=color_primaries=bt2020:color_trc=smpte2084",
 }
 
 

@@ -16,7 +16,8 @@ def hdr_film(tmp_path_factory):
     arguments = (
         "-v error -f lavfi -i testsrc2=s=320x180:r=24 -f lavfi -i sine=r=48000 -t 12 -map 0 -map 1 -map 1"
         f" -c:v libx265 -preset ultrafast -x265-params {parameters} -pix_fmt yuv420p10le"
-        " -color_primaries bt2020 -colorspace bt2020nc -color_trc smpte2084 -ac 6 -c:a:0 eac3 -c:a:1 dca -strict -2"
+        " -colorspace bt2020nc -vf setparams=color_primaries=bt2020:color_trc=smpte2084"
+        " -ac 6 -c:a:0 eac3 -c:a:1 dca -strict -2"
     )
     run_command("ffmpeg", *arguments.split(), path)
     return path

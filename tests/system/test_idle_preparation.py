@@ -13,7 +13,7 @@ def hdr_film(tmp_path_factory):
         "-v error -f lavfi -i color=0x800000:s=854x480:r=4:d=10[a];color=0x008000:s=854x480:r=4:d=10[b];"
         "color=0x000080:s=854x480:r=4:d=10[c];[a][b][c]concat=3,scale=out_color_matrix=bt2020"
         " -c:v libx264 -preset ultrafast -g 8 -pix_fmt yuv420p10le"
-        " -color_primaries bt2020 -color_trc smpte2084 -colorspace bt2020nc"
+        " -colorspace bt2020nc -vf setparams=color_primaries=bt2020:color_trc=smpte2084"
     )
     run_command("ffmpeg", *arguments.split(), path)
     return Film(path, "x264")

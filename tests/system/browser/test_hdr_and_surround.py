@@ -7,7 +7,7 @@ from harness.browser import make_numbered_film
 
 HDR_VIDEO = (
     "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -g 48"
-    " -color_primaries bt2020 -colorspace bt2020nc -color_trc smpte2084"
+    " -colorspace bt2020nc -vf setparams=color_primaries=bt2020:color_trc=smpte2084"
 )
 OPEN_GOP_VIDEO = "-c:v libx264 -preset superfast -g 48 -sc_threshold 0 -x264-params open-gop=1:b-adapt=0:bframes=4"
 PLAY_AND_SEEK = """

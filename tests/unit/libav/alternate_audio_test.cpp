@@ -357,7 +357,7 @@ TEST_F(AlternateAudioTest, TheConfigurationBoxIsThatOfFfmpegsMuxer) {
 }
 
 TEST_F(AlternateAudioTest, ADependentSubstreamAddsItsChannels) {
-  const std::string encode = "ffmpeg -v error -f lavfi -i anullsrc=r=48000 -frames 1 ";
+  const std::string encode = "ffmpeg -v error -f lavfi -i anullsrc=r=48000:d=0.01 ";
   const std::string core = workspace.run_command(encode + "-ac 6 -f ac3 -");
   // The stream type, and then a channel map of Ls, Rs and the pair Lrs/Rrs.
   const std::string dependent = replace_header_bit(

@@ -21,8 +21,9 @@ using testing::Not;
 const std::string hevc = "-c:v libx265 -preset ultrafast -x265-params log-level=none:pools=1:scenecut=0:keyint=61";
 const std::string static_metadata =
     ":master-display='G(13250,34500)B(7500,3000)R(34000,16000)WP(15635,16450)L(10000000,50)':max-cll='1000,400'";
-const std::string pq_labels = " -color_primaries bt2020 -colorspace bt2020nc -color_trc smpte2084";
-const std::string hlg_labels = " -color_primaries bt2020 -colorspace bt2020nc -color_trc arib-std-b67";
+// FFmpeg 7 ignores the output options -color_primaries and -color_trc.
+const std::string pq_labels = " -colorspace bt2020nc -vf setparams=color_primaries=bt2020:color_trc=smpte2084";
+const std::string hlg_labels = " -colorspace bt2020nc -vf setparams=color_primaries=bt2020:color_trc=arib-std-b67";
 const std::string enhancement_layer_unit = "\x7E\x01 a stand-in for the enhancement layer";
 
 std::string format_bits(std::uint32_t value, int count) { return fmt::format("{:0{}b}", value, count); }
@@ -108,7 +109,7 @@ const std::vector<HdrKind> hdr_kinds{
      .dolby_vision_profile = 5,
      .has_dolby_vision_record = false},
     {.name = "DolbyVision8WithSdr",
-     .options = hevc + " -color_primaries bt709 -colorspace bt709 -color_trc bt709",
+     .options = hevc + " -colorspace bt709 -vf setparams=color_primaries=bt709:color_trc=bt709",
      .range = VideoRange::sdr,
      .supplemental_codecs = "dvh1.08.06/db2g",
      .side_data = "poly_coef=100 ",

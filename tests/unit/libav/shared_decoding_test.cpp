@@ -27,9 +27,8 @@ TEST_P(SharedDecodingTest, EachRenditionEqualsThatOfAJobOfItsOwn) {
 
 INSTANTIATE_TEST_SUITE_P(
     Sources, SharedDecodingTest,
-    testing::Values(std::pair("-c:v libx264 -preset ultrafast -g 100 -pix_fmt yuv420p10le -color_trc smpte2084 "
-                              "-color_primaries bt2020 -colorspace bt2020nc",
-                              "scale=854:480"),
+    testing::Values(std::pair("-c:v libx264 -preset ultrafast -g 100 -pix_fmt yuv420p10le -colorspace bt2020nc",
+                              "scale=854:480,setparams=color_primaries=bt2020:color_trc=smpte2084"),
                     // The noise exceeds the peak bit rate, so each rendition is encoded again.
                     std::pair("-c:v mpeg4 -q:v 2 -g 100", "scale=854:480,noise=alls=100:allf=t:enable='gt(n,56)'")));
 
