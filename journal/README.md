@@ -58,6 +58,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [Reproducible video and the x264 settings](x264-settings.md)
 - [A sooner first fragment, whose bytes are final](first-fragment.md)
 - [Sending fragments while the segment is encoded](streamed-fragments.md)
+- [Where the time of a slow transcode goes](cold-wait-phases.md)
 - [Calibrating the cost model](cost-model.md)
 - [The tail of an ordinary evening](concurrent-waits.md)
 - [Leads about waits that were no defects](planner-leads.md)

@@ -47,3 +47,26 @@ correlated with FFmpeg's straight decode in windows of 0.25 s.
 
 The trial's own first run also had failures that were its mistakes: a wrong track id, a colour matrix that the ladder rightly converts, and
 expectations that the documents do not make.
+
+## A second trial
+
+Another tester (a model) tried those fixes and streamed fragments on 37 new films and 10 subtitle lines, through a real worker without a host. Each segment was made from last to first with fragments, and then from first
+to last without. The fragments had to add up to the segment, and both passes had to give the same bytes, which held in every film. Pictures and sound were compared with FFmpeg's decoding as above.
+
+| Subject | Inputs | Result |
+|---|---|---|
+| 10-bit H.264, HEVC, VP9 and AV1, with sizes that are no multiple of 8, full range, interlacing or temporal layers; MPEG-4 | 7 | Right |
+| Slide rates from 1/3 to 19.999 | 8, in five containers | No frame lost |
+| Audio that moves to another PID, also with another codec | 3, scanned | Right, apart from the window of 0.25 s before the move in two of them |
+| A silent still picture before a join | 4, sampled and scanned | **One refused.** In MPEG-PS, the first frame after the join is lost |
+| Captions with B-frames | 8, in four containers | **Garbled in AVI, and in H.264 in MPEG-PS.** The test of the fix showed the same in elementary streams |
+| The bit rate of `source` beside 5.1 audio that is silent for 4 to 8 s of 60 | 7 | **32% and 60% too high** with FLAC and WavPack; now 5% and 11%. Still 30% with Vorbis, 92% with 24-bit ALAC and 140% with TTA, until the scan, after which all are within 1% |
+| One line in a legacy encoding | 10, four of them Romanian | Right. ISO 8859-16 gives ş and ţ for ș and ț |
+
+| Failure | Cause | Fix |
+|---|---|---|
+| Still picture | B-frames were decoded after the frame that ends it, and a seek began among them | A jump that indexing has found is never refused |
+| Captions | Decoding times were taken for presentation times, and only MPEG-2 had a display order | The picture order count gives that of H.264 and HEVC, and a decoding time only anchors a sequence |
+| Bit rate | Samples were weighted by their duration, and a silent one lasts longest before it reaches the size limit | They have equal weights |
+
+In two program streams with frames of 96x48, most of which have no timestamp, three of 420 frames are lost where FFmpeg repeats as many. GStreamer's lead was not tried again.
