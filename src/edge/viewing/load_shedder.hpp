@@ -28,12 +28,17 @@ class LoadShedder {
   Task<> monitor_delay();
   /// Releases one while shedding, and otherwise all.
   void release_held_opens();
+  /// Returns whether a further viewer could leave the loop too little time to refuse the others before they time out.
+  bool lacks_headroom() const;
 
   EventLoop& loop_;
   DelayProbe probe_delay_;
   /// The held opens of viewers who have played, and of the others. A released one is null.
   std::array<std::list<EventLoop::Waker>, 2> held_opens_;
   bool is_monitoring_ = false;
+  /// A moving average of the probes while `is_monitoring_`.
+  Duration mean_delay_{};
+  TimePoint last_release_time_ = TimePoint::min();
   TimePoint shedding_end_time_ = TimePoint::min();
 };
 

@@ -79,6 +79,22 @@ TEST_F(LoadShedderTest, AfterRefusalsOpensAreReleasedGraduallyAndThoseOfPlayingV
   EXPECT_THAT(count_outcomes(later_opens), ElementsAre(Pair("admitted", 100)));
 }
 
+TEST_F(LoadShedderTest, ARushIsAdmittedOnlyWhileTheLoopHasHeadroom) {
+  const auto count_admissions = [this](Duration delay) {
+    queueing_delay = delay;
+    int count = 0;
+    for (int round = 0; round < 10; ++round) {
+      const auto opens = start_opens(500);
+      time.advance(601ms);
+      count += count_outcomes(opens)["admitted"];
+    }
+    return count;
+  };
+  EXPECT_EQ(count_admissions(100ms), 0);
+  EXPECT_THAT(count_admissions(10ms), testing::AllOf(testing::Ge(1), testing::Le(4)));
+  EXPECT_GT(count_admissions(1ms), 200);
+}
+
 TEST(QueueingDelayTest, IncludesTheWorkThatIsReady) {
   EventLoop loop;
   const auto measure_behind_work = [](EventLoop& busy_loop) -> Task<Duration> {
