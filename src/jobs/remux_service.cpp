@@ -10,7 +10,7 @@ constexpr std::size_t maximum_remote_backlog = 256;
 constexpr std::size_t maximum_backlog = 4096;
 constexpr std::size_t recent_video_bytes = 24 << 20;
 constexpr std::size_t recent_audio_bytes = 32 << 20;
-constexpr Duration recent_segment_lifetime = 30s;
+constexpr Duration recent_segment_lifetime = 10s;
 /// A track of copied audio is made with the video until nobody has requested it for this long.
 constexpr Duration played_audio_lifetime = 30s;
 /// A film may be ahead of its share of the link by this time.

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration request_timeout = 3s;
 /// A segment takes milliseconds, and a worker that must first open the film about a tenth of a second.
 constexpr Duration hedge_delay = 400ms;
-constexpr Duration received_segment_lifetime = 30s;
+constexpr Duration received_segment_lifetime = 10s;
 constexpr Duration refusal_lifetime = 10s;
 constexpr Duration demotion_lifetime = 30s;
 constexpr std::size_t received_segment_bytes = 24 << 20;

@@ -8,7 +8,7 @@ namespace {
 /// The approximate memory of a cache entry beside its bytes.
 constexpr std::size_t cache_entry_overhead = 640;
 /// A host that has sent a segment redirects other hosts to its recipients for this long.
-constexpr Duration cache_lifetime = 30s;
+constexpr Duration cache_lifetime = 10s;
 /// Long enough for a host that lacks a film's latest entry to receive it from etcd or its peers.
 constexpr Duration other_source_purge_delay = 20s;
 

@@ -9,7 +9,7 @@ namespace {
 
 /// With the copies for two replicas, this leaves room to replace six failed recipients within 16 copies.
 constexpr std::size_t max_recipient_count = 8;
-constexpr Duration recipient_lifetime = 30s;
+constexpr Duration recipient_lifetime = 10s;
 constexpr std::size_t max_call_count = 24;
 constexpr Duration call_timeout = 4s;
 constexpr Duration arrival_timeout = 2s;
