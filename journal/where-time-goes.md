@@ -8,5 +8,7 @@ One machine holds 250 scaled hosts. [Earlier runs](target-runs.md) reached 1,000
    A run on 48 hosts and four machines first tries the recording.
 2. After those changes, what is the same table for 3,000 hosts and 60,000 viewers?
 3. Scaled hosts leave out bytes and encoders. What is the table at full cost, on the smallest fleet that has three copies and survives a site?
+4. The run on 3,000 hosts showed that a scaled run never reached a film's share of its holders' links. With that share scaled, does a premiere of 5,000 viewers on 1,000 hosts
+   hold on the saved path and its relays, without a failure?
 
 `bench/time_breakdown.py` samples each machine once a second, and divides each wait among the requests that its viewer had open.

@@ -47,7 +47,9 @@ FleetOptions make_fleet_options(const BenchmarkOptions& options, const Workload&
         {fmt::format("cluster.repair_bytes_per_second={}",
                      std::max(20'000'000 / options.scale->byte_divisor, 100'000L)),
          fmt::format("source.scrub_bytes_per_second={}", std::max(2'000'000 / options.scale->byte_divisor, 10'000L)),
-         fmt::format("cluster.repair_min_segment_bytes={}", 524'288 / options.scale->byte_divisor)});
+         fmt::format("cluster.repair_min_segment_bytes={}", 524'288 / options.scale->byte_divisor),
+         fmt::format("encoder.max_film_send_mbit_s={}",
+                     std::max(200 / static_cast<double>(options.scale->byte_divisor), 0.001))});
   }
   return fleet;
 }
