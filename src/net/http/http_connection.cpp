@@ -97,7 +97,7 @@ ResponseMessage make_message(const HttpResponse& response, bool is_persistent) {
   return message;
 }
 
-/// Needs limit_unsent_bytes() with a size of 1. A connection that has been reset has none.
+/// Returns whether they reach the size given to limit_unsent_bytes(). A connection that has been reset has none.
 bool has_unsent_bytes(Socket& socket) {
   pollfd state{.fd = socket.native_handle(), .events = POLLOUT};
   return socket.is_open() && ::poll(&state, 1, 0) == 0;
@@ -243,7 +243,11 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
       if (response) {
         const auto on_abort = close_on_abort(*response);
         set_sending_size(response->body.size());
-        co_await write_response(*response, is_persistent, is_head);
+        if (reservation && !is_paced(*response)) {
+          co_await write_response_at_once(std::move(*response), is_persistent);
+        } else {
+          co_await write_response(*response, is_persistent, is_head);
+        }
         set_sending_size(0);
       } else if (!end_stream()) {
         co_return;
@@ -549,12 +553,26 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
                           });
   }
 
+  bool is_paced(const HttpResponse& response) const { return response.max_bytes_per_second > 0 && !is_client_local_; }
+
+  /// Lets the kernel copy the whole body while that is in this core's cache. The copy then replaces the body in memory,
+  /// so the response lasts until the socket has no more unsent bytes than after any other.
+  Task<> write_response_at_once(HttpResponse response, bool is_persistent) {
+    const auto abort_source = response.abort_source;
+    limit_unsent_bytes(socket_, 0);
+    co_await write_response(std::move(response), is_persistent, false);
+    limit_unsent_bytes(socket_);
+    while (has_unsent_bytes(socket_)) {
+      co_await socket_.async_wait(Socket::wait_write, asio::use_awaitable);
+    }
+  }
+
   Task<> write_response(HttpResponse response, bool is_persistent, bool is_head) {
     set_timeout(response.unresumable_token ? unresumable_body_timeout : get_options().client_timeout,
                 response.body.size());
     ResponseMessage message = make_message(response, is_persistent);
     message.body() = {response.body.data(), is_head ? 0 : response.body.size()};
-    if (response.max_bytes_per_second == 0 || is_client_local_) {
+    if (!is_paced(response)) {
       co_await http::async_write(socket_, message, asio::use_awaitable);
       co_return;
     }
