@@ -3,6 +3,7 @@
 import http.client
 import json
 import re
+import select
 import socket
 from contextlib import ExitStack
 from urllib.parse import urlsplit
@@ -120,3 +121,26 @@ def test_slow_readers_beyond_the_memory_limit_all_finish(environment, swarm, syn
         responses = [start_slow_response(stack, url) for _ in range(300)]
         assert get_anonymous_memory_bytes(host) - initial_bytes < len(responses) * len(expected) / 4
         assert all(response.read() == expected for response in responses)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="refusing an open has the same priority as serving a viewer who plays")
+def test_statement_overtakes_a_backlog_of_opens_that_will_be_refused(environment, swarm):
+    host = environment.start_host({"http.thread_count": 0, "encoder.simulated_cost": "skip"})
+    viewing = host.open_viewing(host.add_film(swarm.torrent_path))
+    body = json.dumps(viewing.statement | {"state": "playing", "sequence": 1000})
+    statement = f"PUT {urlsplit(viewing.base_url).path}/playhead HTTP/1.1\r\nContent-Length: {len(body)}\r\n\r\n{body}"
+
+    with ExitStack() as stack:
+        player, *newcomers = connections = [stack.enter_context(open_connection(host)) for _ in range(300)]
+        for connection in connections:
+            exchange_bytes(connection, HEALTH_REQUEST)
+        host.pause()
+        for connection in newcomers:
+            connection.sendall(b"POST /v1/viewings HTTP/1.1\r\n\r\n")
+        player.sendall(statement.encode())
+        host.resume()
+        assert exchange_bytes(player, b"")[0] == 200
+        refusals = select.poll()
+        for connection in newcomers:
+            refusals.register(connection, select.POLLIN)
+        assert len(refusals.poll(0)) < len(newcomers) / 2
