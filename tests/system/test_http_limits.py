@@ -109,7 +109,9 @@ def get_anonymous_memory_bytes(host):
     return memory.rss - memory.shared
 
 
-def test_slow_readers_beyond_the_memory_limit_all_finish(environment, swarm, synthetic_film):
+def test_slow_readers_beyond_the_memory_limit_all_finish(environment, swarm, synthetic_film, monkeypatch):
+    # AddressSanitizer would keep 256 MB of freed memory resident.
+    monkeypatch.setenv("ASAN_OPTIONS", "quarantine_size_mb=1")
     config = {"http.max_unsent_response_bytes": 4_000_000, "cluster.cache_bytes": 1, "http.client_timeout_s": 600}
     host = environment.start_host(config | {"encoder.simulated_cost": "sleep"})
     viewing = host.open_viewing(host.add_film(swarm.torrent_path), rendition="1080p")

@@ -90,8 +90,7 @@ def test_link_carries_a_choice_of_tracks(environment, dense_film):
 
 def test_subtitles_of_a_kept_film_need_no_encoder(environment, tmp_path):
     host, link = open_link(environment, make_numbered_film(tmp_path / "film.mkv", 60, "128x72"), rendition="360p")
-    path = f"/v1/films/{host.call_api('GET', '/v1/films')['films'][0]['film_id']}"
-    wait_until(lambda: host.call_api("GET", path)["source"]["state"] == "kept", "the kept film")
+    host.wait_until_recorded_as_kept(host.call_api("GET", "/v1/films")["films"][0]["film_id"])
     url = urljoin(link["playlist_url"], "subtitles-0/28.vtt")
     wait_until(lambda: "Subtitle from 40 s" in send_request("GET", url).text, "the cue")
     assert not host.list_events("segment_begun", rendition="360p", index=28)

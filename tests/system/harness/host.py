@@ -90,6 +90,15 @@ class Host(Process):
         assert film["state"] == "ready", film
         return film_id
 
+    def wait_until_recorded_as_kept(self, film_id: str) -> None:
+        """Wait for `was_kept` in this host's catalogue, which follows the source state `kept` by a synced write."""
+
+        def is_recorded() -> bool:
+            entries = self.call_api("GET", "/v1/catalogue")["entries"]
+            return any(entry["film"] == film_id and entry["record"]["was_kept"] for entry in entries)
+
+        wait_until(is_recorded, f"film {film_id} to be recorded as kept")
+
     def open_viewing(self, film_id: str, position_s: float = 0, rendition: str = "360p") -> Viewing:
         body = {"film_id": film_id, "position_s": position_s, "rendition": rendition}
         return Viewing(self.call_api("POST", "/v1/viewings", "viewer", json=body), position_s, rendition)
