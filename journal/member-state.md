@@ -28,7 +28,8 @@ all writes for that hour. Replicas therefore return the timestamp that they hold
 
 A fault run stopped two of three hosts, and the third confirmed a new device alone. It was then killed, and the two others answered 404 until it
 returned. A host that stops has left the fleet, and nothing tells a restart from a shrinking. Requiring two copies while the peak size of the last day is above one
-would refuse every write during each restart in a fleet of two, and for a day after a fleet has shrunk to one. We kept the single copy.
+would refuse every write during each restart in a fleet of two, and for a day after a fleet has shrunk to one. We kept the single copy for hosts that have exited. A later run
+lost a confirmed device with that host's disk while the two others were still draining, so a draining host now takes the second copy if only one other host is registered.
 
 ## Finding a shard after the fleet has changed
 

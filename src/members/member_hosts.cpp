@@ -33,4 +33,23 @@ std::vector<HostId> rank_registered_member_hosts(const HostDirectory& hosts, int
   return rank_current_hosts(hosts, &HostDirectory::rank_storage_hosts, shard, count);
 }
 
+std::vector<HostId> rank_write_hosts(const HostDirectory& hosts, int shard, std::size_t count) {
+  std::vector<HostId> targets = rank_reachable_member_hosts(hosts, shard, count);
+  if (targets.size() > 1 || rank_registered_member_hosts(hosts, shard, 2).size() > 1) {
+    return targets;
+  }
+  std::vector<HostId> candidates;
+  std::ranges::copy_if(hosts.get_summary().get_draining_hosts(), std::back_inserter(candidates),
+                       [&](const HostId& host) {
+                         return host != targets.front() && hosts.is_reachable(host) &&
+                                hosts.get_hosts().at(host).fleet_version >= current_fleet_version;
+                       });
+  if (!candidates.empty()) {
+    const auto get_site = [&hosts](const HostId& host) { return hosts.get_hosts().at(host).site; };
+    targets.push_back(std::ranges::max(
+        candidates, {}, [&](const HostId& host) { return get_site(host) != get_site(targets.front()); }));
+  }
+  return targets;
+}
+
 }  // namespace playhead

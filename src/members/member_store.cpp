@@ -166,7 +166,8 @@ Task<MemberStore::ReadReplies> MemberStore::read_from_first_hosts(FieldQuery que
     return replies.size() + 1 >= read_host_count && has_established_copy(replies);
   };
   for (std::vector<HostId> failed_targets;;) {
-    const std::vector<HostId> targets = co_await rank_other_targets(query.shard, read_host_count, failed_targets);
+    const std::vector<HostId> targets =
+        co_await rank_other_targets(rank_reachable_member_hosts, query.shard, read_host_count, failed_targets);
     if (targets == failed_targets) {
       throw Error(ErrorCode::no_quorum, "too few of the hosts that store the member's state answer");
     }
@@ -180,10 +181,10 @@ Task<MemberStore::ReadReplies> MemberStore::read_from_first_hosts(FieldQuery que
   }
 }
 
-Task<std::vector<HostId>> MemberStore::rank_other_targets(int shard, std::size_t count,
+Task<std::vector<HostId>> MemberStore::rank_other_targets(Ranking rank_hosts, int shard, std::size_t count,
                                                           const std::vector<HostId>& failed_targets) {
   for (const TimePoint deadline = loop_.now() + suspicion_timeout;; co_await loop_.sleep_for(suspicion_poll_interval)) {
-    if (std::vector<HostId> targets = rank_reachable_member_hosts(hosts_, shard, count);
+    if (std::vector<HostId> targets = rank_hosts(hosts_, shard, count);
         targets != failed_targets || loop_.now() >= deadline) {
       co_return targets;
     }
@@ -201,7 +202,8 @@ bool MemberStore::may_lack_shards() const {
 Task<Timestamp> MemberStore::replicate_update(WithPayload<FieldUpdate> update) {
   const int shard = update.body.shard;
   for (std::vector<HostId> failed_targets;;) {
-    const std::vector<HostId> targets = co_await rank_other_targets(shard, member_replica_count, failed_targets);
+    const std::vector<HostId> targets =
+        co_await rank_other_targets(rank_write_hosts, shard, member_replica_count, failed_targets);
     if (targets == failed_targets) {
       throw Error(ErrorCode::no_quorum, "too few hosts have stored the change of the member's state");
     }
@@ -221,9 +223,13 @@ Task<Timestamp> MemberStore::replicate_update(WithPayload<FieldUpdate> update) {
 bool MemberStore::is_quorum(int shard, const std::vector<HostId>& hosts,
                             const std::vector<HostId>& write_targets) const {
   const std::vector<HostId> replicas = rank_registered_member_hosts(hosts_, shard, member_replica_count);
+  // Draining hosts only add a copy to that of the one host that stays.
+  if (!write_targets.empty() && replicas.size() == 1 && std::ranges::count(hosts, replicas.front()) == 0) {
+    return false;
+  }
   // Of two sites, either carries on alone. Of three, one that is alone may only be cut off from the others.
   const bool has_three_sites = hosts_.are_labels_applied() && count_sites(replicas) == member_replica_count;
-  return hosts.size() >= std::min(replicas.size(), 2UL) &&
+  return hosts.size() >= std::min(std::max(replicas.size(), write_targets.size()), 2UL) &&
          count_sites(hosts) >= (has_three_sites ? 2 : std::min(count_sites(write_targets), 2UL));
 }
 
@@ -270,7 +276,8 @@ Task<std::vector<int>> MemberStore::serve_comparison(std::map<int, std::uint64_t
 }
 
 void MemberStore::require_staying() const {
-  if (hosts_.get_local_host().is_draining && !hosts_.get_hosts().at(hosts_.rank_hosts("", 1).front()).is_draining) {
+  if (hosts_.get_local_host().is_draining && !hosts_.get_hosts().at(hosts_.rank_hosts("", 1).front()).is_draining &&
+      rank_registered_member_hosts(hosts_, 0, 2).size() > 1) {
     throw Error(ErrorCode::draining, "this host is stopping, and takes no members' state");
   }
 }

@@ -36,8 +36,10 @@ class MemberStore {
 
   Task<Fields> read_fields(FieldQuery query);
   Task<ReadReplies> read_from_first_hosts(FieldQuery query);
-  /// Returns the first `count` hosts of `shard`. If they are `failed_targets`, it waits a moment for that to change.
-  Task<std::vector<HostId>> rank_other_targets(int shard, std::size_t count, const std::vector<HostId>& failed_targets);
+  using Ranking = std::vector<HostId> (*)(const HostDirectory&, int shard, std::size_t count);
+  /// Returns the result of `rank_hosts`. If that is `failed_targets`, it waits a moment for it to change.
+  Task<std::vector<HostId>> rank_other_targets(Ranking rank_hosts, int shard, std::size_t count,
+                                               const std::vector<HostId>& failed_targets);
   /// Returns whether so many hosts are absent that they may have had every copy of a shard.
   bool may_lack_shards() const;
   /// Returns the latest timestamp that the hosts have for the keys of `update`.
@@ -49,7 +51,8 @@ class MemberStore {
   Task<WithPayload<bool>> serve_read(FieldQuery query);
   Task<Timestamp> serve_join(WithPayload<FieldUpdate> update);
   Task<std::vector<int>> serve_comparison(std::map<int, std::uint64_t> digests);
-  /// Throws ErrorCode::draining if this host may already have handed over its shards.
+  /// Throws ErrorCode::draining if this host may already have handed over its shards, unless the fleet has no two
+  /// other hosts for the copies.
   void require_staying() const;
 
   EventLoop& loop_;

@@ -182,6 +182,48 @@ TEST_F(MemberStoreTest, HostsThatStopTogetherHandOverTheirRecords) {
   EXPECT_THAT(list_wrong_records(0), IsEmpty());
 }
 
+TEST_F(MemberStoreTest, ADrainingHostTakesTheSecondCopyIfNoOtherCan) {
+  grow_to(3);
+  run_task(1, get_host(1).cluster.begin_drain());
+  write(0, "ada", 1);
+  run_task(2, get_host(2).cluster.begin_drain());
+  time.advance(1s);
+  write(0, "bob", 2);
+
+  for (const int number : {0, 1, 2}) {
+    kill(number);
+  }
+  std::filesystem::remove_all(get_data_directory(0) / "members");
+  for (const int number : {0, 1, 2}) {
+    start(number);
+  }
+  time.advance(10s);
+
+  EXPECT_THAT(list_wrong_records(0), IsEmpty());
+}
+
+TEST_F(MemberStoreTest, DrainingHostsConfirmNoWriteWithoutTheHostThatStays) {
+  grow_to(3);
+  run_task(1, get_host(1).cluster.begin_drain());
+  run_task(2, get_host(2).cluster.begin_drain());
+  time.advance(1s);
+  set_isolated(0, true);
+
+  EXPECT_THROW(write(1, "ada", 1), Error);
+}
+
+TEST_F(MemberStoreTest, TheLastHostConfirmsWritesAloneOnceTheDrainingOnesHaveExited) {
+  grow_to(3);
+  run_task(1, get_host(1).cluster.begin_drain());
+  stop({2});
+  time.advance(1s);
+  kill(1);
+
+  write(0, "ada", 1);
+
+  EXPECT_EQ(read(0, "ada"), "1");
+}
+
 TEST_F(MemberStoreTest, AHostWithAnOldDiskUndoesNothing) {
   grow_to(2);
   write_records(0, 10, 1);
