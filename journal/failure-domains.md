@@ -154,6 +154,9 @@ Each host registers again at once, but in between the others had dropped it.
 | Trust the host's own lease as the sign | etcd revokes 500 at a time, so most of 3,000 hosts would keep theirs |
 | **A grace period of 1 s, plus the relays' delay; a host that registers again within it postpones all removals by a lease** | A real loss counts 1 s later, or 2.2 s among 3,000 hosts. No removal is postponed by more than one lease |
 
+Two outages of 33 hosts on a saturated machine both had such revocations, and hosts were still dropped: registering again took seconds, and one host that recorded a loss in the roster made all others follow.
+So the return of a silent site now postpones removals too, and the roster does not override a postponement.
+
 ### Stock players
 
 On 1,000 hosts, 495 waits took over 4 s, and most of them 10 to 11 s, in the first 15 s of the outage. Of 24 that were sampled, 23 were in `source`. A stock player sends its request to its silent host and waits for its own timeout, which is 10 s in the simulator;

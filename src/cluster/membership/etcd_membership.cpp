@@ -19,6 +19,9 @@ constexpr Duration maximum_retry_delay = 2s;
 constexpr Duration departure_check_interval = 1s;
 /// With the delay of the relays, it suffices for the first live host to see its deletion and register again.
 constexpr Duration min_departure_grace_period = 1s;
+/// A member of etcd that returns with its site revokes leases for up to 7 s, its request timeout. This leaves their
+/// hosts time to register again.
+constexpr Duration revocation_period = 20s;
 /// A large fleet changes often and has a large snapshot, so it is saved less often.
 constexpr Duration save_interval_per_host = 10ms;
 constexpr Duration peak_save_interval = 1h;
@@ -188,6 +191,9 @@ std::vector<HostDirectory::Registration> EtcdMembership::read_entries(const std:
       registrations.emplace_back(*info, entry.revision);
       roster_.handle_registration(*info);
       cancel_departure(host);
+      if (hosts_.get_silent_sites().contains(info->site)) {
+        revocation_end_time_ = loop_.now() + revocation_period;
+      }
     } else if (hosts_.get_hosts().contains(host)) {
       record_departure(host);
     }
@@ -201,13 +207,15 @@ void EtcdMembership::record_departure(const HostId& host) {
 
 void EtcdMembership::cancel_departure(const HostId& host) {
   if (const auto departure = departed_hosts_.extract(host); departure && loop_.now() < departure.mapped()) {
-    revocation_end_time_ = loop_.now() + time_to_live_;
+    revocation_end_time_ = loop_.now() + revocation_period;
   }
 }
 
 void EtcdMembership::update_directory(const std::vector<HostDirectory::Registration>& registrations,
                                       bool is_absence_certain) {
   std::set<HostId> removed_hosts;
+  // A host that has returned with its site has not seen that site silent.
+  revocation_end_time_ = std::max(revocation_end_time_, registration_.get_lease_loss_time() + revocation_period);
   TimePoint next_check_time = loop_.now() + departure_check_interval;
   for (const auto& [host, grace_end_time] : std::exchange(departed_hosts_, {})) {
     HostInfo info = hosts_.get_hosts().at(host);
@@ -219,9 +227,10 @@ void EtcdMembership::update_directory(const std::vector<HostDirectory::Registrat
       hosts_.update_hosts({{info, hosts_.get_incarnation(host)}}, {});
     }
     // The upper bound keeps a host that loses its lease repeatedly from retaining dead ones.
-    const bool is_overdue =
-        is_starting_ || loop_.now() >= std::clamp(revocation_end_time_, grace_end_time, grace_end_time + time_to_live_);
-    if ((is_absence_certain && is_overdue) || info.is_draining || state == HostState::lost) {
+    const TimePoint hold_end_time = std::min(revocation_end_time_, grace_end_time + time_to_live_);
+    const bool is_lost =
+        state == HostState::lost || (is_absence_certain && (is_starting_ || loop_.now() >= grace_end_time));
+    if (info.is_draining || (is_lost && (is_starting_ || loop_.now() >= hold_end_time))) {
       removed_hosts.insert(host);
     } else {
       departed_hosts_.emplace(host, grace_end_time);

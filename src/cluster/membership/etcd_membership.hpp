@@ -14,7 +14,7 @@ namespace playhead {
 ///
 /// A working etcd can revoke the leases of live hosts too: a leader that resumes after a pause does so for hundreds at
 /// once (journal/failure-domains.md). So a missing registration counts only after a grace period, and if any host
-/// registers again within that, none counts for a lease.
+/// registers again within that, or a silent site has just returned, it counts up to a lease later.
 class EtcdMembership {
  public:
   /// `has_stored_films` tells a disk that has lost its snapshot of the hosts from a new one.

@@ -73,6 +73,7 @@ Task<> HostRegistration::renew_registration() {
   }
   try {
     if (!lease_ || !co_await etcd_.renew_lease(*lease_)) {
+      lease_loss_time_ = lease_ ? loop_.now() : lease_loss_time_;
       connected_since_.reset();
       is_written_ = false;
       lease_ = co_await etcd_.grant_lease(time_to_live_);

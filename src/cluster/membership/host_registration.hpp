@@ -23,6 +23,8 @@ class HostRegistration {
   const std::string& get_failure() const { return failure_.empty() ? write_alarm_ : failure_; }
   /// Returns whether etcd has been working for a whole lease, so that every live host has had time to register.
   bool is_stable() const;
+  /// Returns when this host last found its lease expired or revoked, or TimePoint::min().
+  TimePoint get_lease_loss_time() const { return lease_loss_time_; }
 
  private:
   Task<> renew_periodically();
@@ -44,6 +46,7 @@ class HostRegistration {
   std::string write_alarm_;
   std::optional<TimePoint> connected_since_;
   TimePoint last_renewal_time_;
+  TimePoint lease_loss_time_ = TimePoint::min();
   TimePoint last_key_check_time_ = loop_.now();
 };
 

@@ -230,6 +230,29 @@ TEST_F(MembershipTest, NobodyIsDroppedWhenEtcdRevokesTheLeasesOfLiveHosts) {
   EXPECT_FALSE(is_any_host_dropped(30s));
 }
 
+TEST_F(MembershipTest, NobodyIsDroppedWhenEtcdRevokesTheLeasesOfSlowHostsAfterASiteHasReturned) {
+  site_count = 3;
+  start_hosts(9);
+  time.advance(20s);
+  const auto set_hosts_paused = [this](const std::vector<int>& numbers, bool is_paused) {
+    std::ranges::for_each(numbers, [&](int number) { time.set_paused(get_host(number).loop, is_paused); });
+  };
+  set_hosts_paused({2, 5, 8}, true);
+  time.advance(30s);
+  ASSERT_THAT(get_host(0).membership.get_silent_sites(), ElementsAre(get_site(2)));
+  set_hosts_paused({2, 5, 8}, false);
+  time.advance(7s);
+  ASSERT_TRUE(wait_for_host_count(9, 1ms));
+
+  set_hosts_paused({1, 3}, true);
+  for (const int number : {1, 3}) {
+    etcd.revoke_key_lease(get_host_key(get_host_id(number)));
+  }
+  ASSERT_FALSE(is_any_host_dropped(4s));
+  set_hosts_paused({1, 3}, false);
+  EXPECT_FALSE(is_any_host_dropped(30s));
+}
+
 TEST_F(MembershipTest, DeadHostIsDroppedWhileEtcdKeepsRevokingTheLeaseOfALiveHost) {
   start_hosts(4);
   time.advance(20s);
