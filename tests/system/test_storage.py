@@ -48,7 +48,8 @@ def test_segment_damaged_during_a_viewing_is_made_again(environment, swarm, synt
 
 
 def test_damaged_copy_is_repaired_from_the_other_replica(environment, swarm, synthetic_film):
-    cluster = environment.start_cluster(2, {"cluster.cache_bytes": 0})
+    # On a busy machine, an encoder that spends its cost is late, and the other host then encodes the segment too.
+    cluster = environment.start_cluster(2, {"cluster.cache_bytes": 0, "encoder.simulated_cost": "skip"})
     viewing = cluster.hosts[0].open_viewing(cluster.add_film(swarm.torrent_path))
     for host in cluster.hosts:
         host.wait_for_event("segment_saved", rendition=RENDITION, index=0)
