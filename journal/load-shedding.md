@@ -55,3 +55,9 @@ It is measured when an open arrives, so an idle host has no timer for it.
 
 Holding an open before refusing it does two things: a burst that ends within 0.6 s refuses nobody, and a client without backoff comes back about once a second instead of four times.
 The hold is shorter than a player's timeout, because a client that times out also closes its connection.
+
+### Headroom
+
+The collapse came back in two runs of seed 21, after 20 and 30 s of the rush, and lasted although no viewer was left: 3,000 opens a second that time out fill the core by themselves. The profile is flat. Checking the token has 2.5% of it, so
+refusing before that would gain little. Admission is the part that a host controls: it went on until five short delays in a row no longer occurred, which is at saturation. While 100 or more new viewers are held,
+it now needs a mean delay of 2 ms. One viewer in 2 s is admitted regardless, so that refusals alone cannot lock everybody out.

@@ -137,3 +137,20 @@ Not caching local chunks would save about 10 MB in a scaled run, where a chunk o
 
 On 250 hosts, [CPU time is below 61b6f20's](../docs/performance.md#the-proxys-cost), and memory is 9 MB above it. The warm p99 is 55 ms against 27, and 74 against 25 among transcodes
 alone, so remuxing on request does not explain it. Its cause was not found. Both builds left waits unserved in that run, two and four, with maxima of 16 and 33 s.
+
+### Shorter lifetimes
+
+`short-loss` on 16 hosts, seed 7002, one run a row, at a load of 100 to 200:
+
+| Change | Mean peak RSS, MB | Verdict |
+|---|---|---|
+| None | 81.7 | About 45 are private, and 34 code |
+| Cached segments expire after 10 s instead of 30 | 77.2 | Kept. At full size the caches turn over sooner anyway |
+| And tcmalloc's thread caches limited to 2 MB, with a release rate of 10 | 73.5 | Dropped. Page faults took 0.8 to 2.1% of the time of serving saved segments, instead of 0.2% |
+
+The first row's run had two `starved` violations while most viewers opened, and the others none. Its cores were shared with other work, and it was not repeated on idle ones.
+
+### The unserved waits
+
+With 3 of 30 hosts killed, no wait stayed unserved. With 11, one did, for 34 s: its film had lost all three copies, and a kept film's swarm is offline in the simulator, so it was refused as `swarm_unavailable`.
+When 25 of 250 hosts without sites die at once, each film has a chance of 0.09% of that, so about every second run loses one of its 619. That fits the two and four waits above, whose histories were not kept.

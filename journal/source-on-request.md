@@ -135,3 +135,28 @@ needs a new owner and the index, while a holder in their own site was making seg
 
 The copies are almost always where the placement puts them, and any host can make a segment from another's copy. So the edge asks the placement's hosts until the owner has
 answered. A wrong guess costs that segment a second crossing. The gain is in [the runs](where-time-goes.md).
+
+## Forwarding a segment while it arrives
+
+On an idle machine, three hosts of four cores gave a p50 of 17 ms and a p99 of 33 ms (three runs of 100 seeks, pooled). The six slowest were among each run's first 17 seeks, which open connections and touch fresh memory.
+So the earlier 50 to 71 ms were mostly the shared cores. Loopback hides the larger cost, though: 5 MB take 40 ms at 1 Gbit/s.
+
+| Option | Verdict |
+|---|---|
+| The streamed response of transcodes | It confirms the generation for each part, a round trip between sites, and players would have to parse `source` differently. Not built |
+| Frames of the RPC that are delivered in parts | It changes the transport for one caller. Not built |
+| **Two concurrent calls for one job: the first 512 KiB with the size, and the rest** | Chosen. The response is an ordinary one with a length, and no byte crosses twice |
+
+`asio::async_write` also gave each system call only 64 KiB, both for TLS and for a streamed body. It now offers all. The two changes were not timed apart.
+
+### Round trips
+
+Two runs of the first 120 s of `evening-premiere` on 15 scaled hosts, with 20 ms between the sites. In the quieter one, the 82 approximate seeks of our player in `source` took 26 ms at p50 and 33 at p90, which is the one
+round trip that confirms the generation, with the remux inside it. Stock players need none, and took 15 and 43 ms (138). The tail is pre-roll: the simulated players fetch up to eight segments in turn, and ours
+pays the round trip for each (16 exact seeks, p50 79 ms). The real player overlaps its requests, and at full size their transfer takes longer than the round trip.
+An open with a tolerance took 289 ms at p50 (83). In the two that were traced, 250 to 275 ms preceded the viewing; by reading, the host that was asked fetches the film's whole index for its timeline. That was not changed.
+
+### What breaks first
+
+With 30 scaled hosts on four busy cores and 11 of them killed, the two remaining holders of the top film did not refuse, because their backlog stayed under 256 jobs. Their calls timed out after 3 s instead, and a seek
+took 8.9 s. A limit on the age of the backlog would send the edges to saved segments sooner. It was not built.

@@ -100,3 +100,39 @@ stays in the processor's cache: the copy is bound by reading the page cache.
 
 I expected that to pass half of nginx's rate. Three runs on an EPYC gave 35 to 36%, and 53 to 67% within the cache, both below the earlier runs. That machine had 12 other cores
 encoding, and no earlier build ran beside it, so a regression is not excluded. By the profile, the two copies, the zeroing and the hash alone take 1.5 to 2 times nginx's CPU time.
+
+## No regression
+
+On an idle 32-core EPYC, three alternating runs gave 45, 46 and 45% for fd623264, and 45, 43 and 47% for 652ce5af. So the 35% came from the other load.
+
+## The read on the sending thread
+
+A profile had half of the time in `sendmsg`, whose copy took 1.7 times as long as that of `pread`. One thread that reads, hashes and sends 704 KiB over loopback showed why.
+Its CPU time in µs, three runs of 1,000 sends on a busy EPYC:
+
+| Variant | Read and hash | Send |
+|---|---|---|
+| `sendfile`, as nginx | 0 | 127 to 149 |
+| One buffer, sent right after its read | 58 to 64 | 117 to 138 |
+| The same, 24 bytes off alignment | 54 to 63 | 112 to 160 |
+| 32 buffers, each sent 16 reads later, as in the proxy | 85 to 100 | 187 to 266 |
+| `vmsplice` from those buffers, which is unsafe | 92 to 99 | 164 to 187 |
+| `vmsplice` from fresh pages | 460 to 520 | 124 to 155 |
+| `MSG_ZEROCOPY`, which copies on loopback | 91 to 104 | 429 to 470 |
+
+So a copy from the core's own cache costs no more than `sendfile`, and the limit with a checksum is about 70% of nginx's rate. The proxy lost the cache because a disk thread read the bytes, and they then queued
+at the loop and at an HTTP thread.
+
+Now the loop opens the file with `RESOLVE_CACHED` and asks `mincore`. If the kernel has all of it, the response carries the descriptor, and the HTTP thread reads with `RWF_NOWAIT`, verifies its private copy and sends it. Any
+failure repeats the request on the old path, which alone handles damage. Without the probe, each miss would pay for the generation's round trip twice, or read the disk after it instead of during it.
+`cachestat` needs Linux 6.5, and a read with `RWF_NOWAIT` starts read-ahead, which can block on a hung disk.
+
+Tried on two cores at a load of 150 to 300, as the proxy's CPU time per request in µs. Equal builds differed by 15%.
+
+| Change | Without | With | Verdict |
+|---|---|---|---|
+| Huge pages for the heap (3 runs) | 411 to 445 | 372 to 443 | Dropped |
+| No `TCP_NOTSENT_LOWAT`, on the old path (3) | 411 to 445 | 419 to 438 | Nothing: the bytes were cold anyway |
+| The read on the sending thread (3) | 357 to 419 | 322 to 377 | Kept |
+| And one buffer for each thread (mean of 6) | 411 | 417 | Dropped |
+| And one call for the whole body (mean of 6) | 407 | 383 | Kept. The body's reservation covers the kernel's copy until it has drained |
