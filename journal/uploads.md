@@ -76,6 +76,13 @@ uploads paced at 20 MB/s:
 [A busy link](busy-link.md) rejected that option for viewers' connections, because BBR takes the paced rate for the path's. No viewer waits for a
 background connection. What remains is CPU time: an upload at 100 MB/s costs the hosts about half a core, and an encoder that uses all four loses that.
 
+With paced packets, two runs gave [the figures in the manual](../docs/import.md#speed). In the quiet one, the 720p p99 rose by 7% instead of 15%, and that of `source` by 7 ms instead
+of 46. But `source` now takes 25 ms instead of 80 without an upload, so the target allows 2.5 ms and is missed. The other run's virtual CPUs waited for their machine, and both rose more.
+
+We have not isolated the remaining 7 ms. The machine used 9 cores on average, and the hosts have 12, so a request often needs a core that is busy. An upload adds two bursts at the
+priority of a remux: the SHA-1 of a part, 7 to 9 ms by the roofline above, and 1.1 ms of the event loop for each chunk. The first is as long as the rise, so the next experiment is to verify
+parts on a thread of lower priority. A lower rate cannot help much: 70% of the link is 88 MB/s.
+
 ## What the large run found
 
 The import of 1,000 files and a film of 20 GB survived both kills, and was backed up. Its restore failed for one film of 841, the
