@@ -17,6 +17,7 @@ from harness.disk_faults import flip_bit, get_source, list_chunk_files, wait_for
 from harness.local_films import list_films, make_command, read_film_files, vary_film, write_tree
 from harness.relay import MeteredRelay
 from harness.releases import seed_release
+from harness.seeders import write_torrent
 
 SUBTITLES = b"1\n00:00:01,000 --> 00:00:02,000\nHello\n"
 PNG = b"\x89PNG\r\n\x1a\n" + bytes(100)
@@ -118,6 +119,24 @@ def test_a_film_that_was_being_indexed_again_is_restored_without_its_swarm(envir
 
     assert read_film_files(other_host, film_id) == files
     assert other_host.open_viewing(film_id, 10).fetch_segment(5) == film.compute_reference("360p", 5)
+
+
+def test_a_film_whose_subtitle_file_has_not_arrived_is_restored_as_not_kept(environment, host, film, tmp_path):
+    backup, video = tmp_path / "backup", film.path.read_bytes()
+    directory = write_tree(tmp_path / "Film", {"Film.mkv": video, "Film.en.srt": SUBTITLES})
+    film_id = host.post_torrent(write_torrent(directory, libtorrent.create_torrent.v2_only))
+    for part in wait_until(lambda: host.call_api("POST", f"/v1/films/{film_id}/upload")["parts"], "the missing parts"):
+        if part["is_video"]:
+            host.call_api("PUT", part["url"], data=video)
+
+    result = run_on_host(host, "backup", backup)
+    assert get_output(result).startswith("0 films are backed up") and "is not kept" in result.stderr
+    other_host = environment.start_host()
+    result = run_on_host(other_host, "restore", backup)
+
+    assert get_output(result).startswith("0 films are kept") and "Film.en.srt is needed" in result.stderr
+    files = other_host.call_api("GET", f"/v1/films/{film_id}/files")["files"]
+    assert [file["is_stored"] for file in files] == [True, False]
 
 
 def test_a_restore_waits_for_a_placement_among_nearly_full_hosts(environment, host, synthetic_film, tmp_path):

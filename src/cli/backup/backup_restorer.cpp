@@ -149,7 +149,17 @@ class BackupRestorer {
       const auto found = manifest.files.find(std::to_string(file.index));
       return found == manifest.files.end() ? std::nullopt : find_intact_file(found->second);
     };
-    const UploadResult result = client_.upload_film(film, {find_file, true});
+    UploadResult result;
+    try {
+      result =
+          client_.upload_film(film, {.find_file = find_file, .is_backup = true, .expects_whole_film = record.was_kept});
+    } catch (const MissingFileError& error) {
+      if (record.was_kept) {
+        throw;
+      }
+      reporter_.print_message(fmt::format("{} is listed, and is not kept: {}", name, error.what()));
+      return;
+    }
     ++kept_count_;
     sent_bytes_ += result.sent_bytes;
     if (result.sent_bytes > 0) {

@@ -86,8 +86,8 @@ class BackupWriter {
       } else if (record.was_kept) {
         throw Error(ErrorCode::conflict, "no reachable host has all of it");
       } else {
-        reporter_.print_message(
-            fmt::format("{} ({}) is not kept, so only its torrent is backed up", record.title, record.id));
+        reporter_.print_message(fmt::format(
+            "{} ({}) is not kept, so only its torrent and its whole files are backed up", record.title, record.id));
       }
     } catch (const Error& error) {
       // One film that stays unreadable must not keep the others out of every backup.
@@ -107,7 +107,7 @@ class BackupWriter {
     }
   }
 
-  /// Returns whether the backup has the film's video.
+  /// Returns whether the backup has the film's video. Until a film has been kept, its other files count too.
   bool back_up_film(const FilmRecord& record, const Bytes& metainfo) {
     const std::string& film = record.id.value;
     BackupManifest manifest;
@@ -126,7 +126,7 @@ class BackupWriter {
     }
     const Json files = client_.call_api({.target = get_film_path(film) + "/files"}).at("files");
     const fs::path video_directory = fs::path(files.at(0).at("path").get<std::string>()).parent_path();
-    bool has_video = false;
+    bool is_whole = true;
     for (const Json& listed : files) {
       const ReleaseFile file{listed.at("file_index"), listed.at("path").get<std::string>(), listed.at("size")};
       const std::string key = std::to_string(file.index);
@@ -141,10 +141,9 @@ class BackupWriter {
         directory_.write_manifest(film, manifest);
         is_backed_up = true;
       }
-      has_video =
-          &listed == &files.at(0) ? is_backed_up : has_video && (is_backed_up || !listed.at("is_source").get<bool>());
+      is_whole = is_whole && (is_backed_up || (record.was_kept && !listed.at("is_source").get<bool>()));
     }
-    return has_video;
+    return is_whole;
   }
 
   bool is_intact(const std::string& film, BackupManifest& manifest, const std::string& key) {

@@ -89,7 +89,8 @@ class FleetClient::Upload {
     if (!parts.empty() && sent_bytes_ <= maximum_repetition_count * (size + parts.front().get_size())) {
       send_parts(parts, client_.choose_server(state));
     } else if (!missing_path_.empty() &&
-               get_time() > progress_time_.load() + std::min(client_.timeout_, missing_file_timeout)) {
+               (!source_.expects_whole_film ||
+                get_time() > progress_time_.load() + std::min(client_.timeout_, missing_file_timeout))) {
       throw make_missing_file_error();
     } else if (get_time() > progress_time_.load() + client_.timeout_) {
       throw FleetError(ErrorCode::timeout,

@@ -29,6 +29,8 @@ struct UploadSource {
   /// The files have been verified by other means. See PartScope::own_file. The video is then sent even if a subtitle
   /// file is missing.
   bool is_backup = false;
+  /// If false, MissingFileError follows as soon as the other files are sent, without a wait for the film's swarm.
+  bool expects_whole_film = true;
 };
 
 struct UploadResult {
