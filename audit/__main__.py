@@ -79,6 +79,7 @@ def run_host(arguments: argparse.Namespace) -> None:
         mean_fault_interval_s=arguments.fault_interval_s,
         token=os.environ["PLAYHEAD_TOKEN"],
         seed=arguments.seed,
+        name=arguments.name or arguments.address,
         earlier_command=arguments.earlier_command and arguments.earlier_command + serve_options,
         upgrade_offset=arguments.upgrade_offset,
     )
@@ -156,6 +157,7 @@ def make_parser() -> argparse.ArgumentParser:
     host = commands.add_parser("host", parents=[run], help="run and record one host, and inject faults")
     host.set_defaults(run_command=run_host)
     host.add_argument("--address", required=True, metavar="HOST:PORT")
+    host.add_argument("--name", help="with --seed, it determines the host's faults; the default is its address")
     host.add_argument("--data-dir", type=Path, required=True, help="its content will be damaged and deleted")
     host.add_argument("--encoder-budget", type=int, default=3)
     host.add_argument("--site", type=int, choices=range(SITE_COUNT))

@@ -99,7 +99,7 @@ def record_run(arguments: argparse.Namespace, directory: Path, films: Path) -> N
                 "--etcd",
                 etcd_url,
             ]
-            options = ["--address", address, "--site", index % SITE_COUNT, *arguments.host_options]
+            options = ["--address", address, "--name", index, "--site", index % SITE_COUNT, *arguments.host_options]
             options += [
                 "--data-dir",
                 directory / address / "disk" / "data",

@@ -1,9 +1,12 @@
 """A revocation ends a member's, a device's or a link's access on every host, and ends nothing else."""
 
+import math
 from collections.abc import Iterator
 
+from audit.checker.durability import DISK_REPLACEMENTS
 from audit.checker.fault_scope import touches_any_host
 from audit.checker.history import CLOCK_TOLERANCE_S, History, Violation
+from audit.host.faults import OUTAGE_FAULTS
 from audit.records import Json
 
 REVOCATION_DELAY_S = 5
@@ -55,11 +58,30 @@ def is_cut_off(partition: Json, revocation: Json, host: str) -> bool:
     return touches_any_host(partition, [host])
 
 
+def find_publication_time(history: History, revocation: Json) -> float:
+    """Return by when another host can have learned a revocation that only the hosts had (202); infinity if never.
+
+    Until etcd has it, it is lost if every host has missed it or lost its disk, and unknown while the others are down.
+    """
+    start, end = revocation["start"], revocation["time"]
+    end = max([end, *(fault["time"] for fault in history.list_faults(start, end) if fault["kind"] == "etcd")])
+    outages = [
+        fault for fault in history.list_faults(start, end + REVOCATION_DELAY_S) if fault["kind"] in OUTAGE_FAULTS
+    ]
+    hosts = {record["host"] for record in history.list_records("host")}
+    if hosts - {fault["host"] for fault in outages}:
+        return float(revocation["time"])
+    end = max(fault["time"] for fault in outages)
+    losses = [fault for fault in history.list_faults(start, end) if fault["kind"] in DISK_REPLACEMENTS]
+    absences = [fault for fault in outages if fault["start"] < revocation["time"]]
+    return float(end) if hosts - {fault["host"] for fault in losses + absences} else math.inf
+
+
 def is_enforceable(history: History, revocation: Json, request: Json, credential: Json) -> bool:
     """Return whether the host had to know the revocation before it answered."""
     if revocation["status"] not in (200, 202) or credential["issue_end"] > revocation["start"]:
         return False
-    known_at = revocation["time"]
+    known_at = find_publication_time(history, revocation) if revocation["status"] == 202 else revocation["time"]
     for fault in sorted(history.list_faults(known_at, request["time"]), key=lambda fault: float(fault["start"])):
         if (
             fault["kind"] == "partition"

@@ -1,8 +1,9 @@
 """An upload ends with a kept film, a backup has every kept film's bytes, and a restore brings all of it back."""
 
+import math
 from collections.abc import Iterator
 
-from audit.checker.access import list_revocations
+from audit.checker.access import find_publication_time, list_revocations
 from audit.checker.durability import Losses, get_library_copy_count
 from audit.checker.history import History, Violation
 from audit.checker.library import SourceCopyCounts, list_source_reports
@@ -82,7 +83,10 @@ def check_restores(
                 yield Violation("film_not_restored", {"film": film, "read": reads.get(film)})
     for probe in list_restored_requests(history, "device_probe"):
         revocations = list_revocations(history, probe)
-        if probe["status"] == 200 and any(revocation["status"] in (200, 202) for revocation in revocations):
+        if probe["status"] == 200 and any(
+            item["status"] == 200 or (item["status"] == 202 and find_publication_time(history, item) < math.inf)
+            for item in revocations
+        ):
             yield Violation("revoked_access_served", probe)
         elif probe["status"] != 200 and not revocations and not is_device_lost(history, probe):
             yield Violation("device_not_restored", probe)

@@ -42,6 +42,8 @@ class SupervisorOptions:
     mean_fault_interval_s: float
     token: str
     seed: int
+    # With the seed, it determines this host's faults.
+    name: str
     # The command that runs until the upgrade, and the share of that phase which precedes this host's turn.
     earlier_command: list[str] | None
     upgrade_offset: float
@@ -69,7 +71,7 @@ class Supervisor:
         self._recorder = host.recorder
         self._options = options
         self._command = host.command
-        self._random = random.Random(f"{options.seed}/{host.address}")
+        self._random = random.Random(f"{options.seed}/{options.name}")
         self._injector = FaultInjector(host, random.Random(self._random.random()))
 
     def run_phases(self, phases: list[Phase], stop: threading.Event) -> None:

@@ -51,6 +51,13 @@ def make_removal_in_minority(status, hosts="b"):
     return [REMOVAL | {"host": "b", "status": status}, partition, make_request(106, **DEVICE)]
 
 
+def make_removal_before_outages(*kinds, status=202, probe_time=120):
+    """The hosts a, b and c get these faults while etcd is down."""
+    outages = [make_fault(105, kind=kind, host=host) for kind, host in zip(kinds, "abc")]
+    etcd_outage = make_fault(110, start=99, kind="etcd", host=None)
+    return [REMOVAL | {"status": status}, etcd_outage, *outages, make_request(probe_time, **DEVICE)]
+
+
 def make_pairing_step(time, kind="approve_code", **fields):
     return make_request(time, kind=kind, code="BDWP-HQPK", code_start=99, **fields)
 
@@ -117,6 +124,9 @@ def make_upload(hosts="ab", second_output="film", failure=None):
         ("confirmed_position_lost", make_stale_read(*make_stops("ac"))),
         ("confirmed_position_lost", make_stale_read(*make_stops("a"), *make_disk_losses(110))),
         ("confirmed_position_lost", make_stale_read(*make_stops("ac"), *make_disk_losses(130))),
+        ("revoked_access_served", make_removal_before_outages("old_disk", "old_disk", probe_time=106)),
+        ("revoked_access_served", make_removal_before_outages("old_disk", "old_disk", "kill")),
+        ("revoked_access_served", make_removal_before_outages("old_disk", "old_disk", "empty_disk", status=200)),
         ("position_never_written", [make_read(99, 1), make_write(100, 1)]),
         ("revoked_access_served", [REMOVAL, make_request(106, **DEVICE)]),
         ("revoked_access_served", [REMOVAL, make_request(106, status=302, **DEVICE)]),
@@ -153,6 +163,8 @@ def test_removal_of_a_device_must_not_end_another():
         [make_write(100, 1, **REFUSAL), make_read(101, 0), make_read(102, 1)],
         [REMOVAL, make_request(104, **DEVICE), make_request(106, status=401, **DEVICE)],
         make_removal_in_minority(202),
+        make_removal_before_outages("old_disk", "old_disk", "kill", probe_time=109),
+        make_removal_before_outages("old_disk", "old_disk", "empty_disk"),
         make_stale_read(*make_stops("ac"), *make_disk_losses(110)),
         make_stale_read(*make_stops("ac"), make_fault(190.5, host="b")),
         [make_pairing_step(100), make_pairing_step(101, status=404)],
