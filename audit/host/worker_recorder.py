@@ -4,6 +4,7 @@ import os
 import threading
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from audit.records import Recorder
 
@@ -13,10 +14,16 @@ MAX_RECORD_INTERVAL_S = 0.25
 MAX_EXEC_DELAY_S = 2
 
 
-def read_process_status(pid: int) -> tuple[str, int]:
-    """Return the state letter and the parent's pid."""
-    state, parent_pid = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[:2]
-    return state, int(parent_pid)
+class ProcessStatus(NamedTuple):
+    state: str
+    parent_pid: int
+    # It distinguishes a process from a later one that reuses its pid.
+    start_ticks: int
+
+
+def read_process_status(pid: int) -> ProcessStatus:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return ProcessStatus(fields[0], int(fields[1]), int(fields[19]))
 
 
 class WorkerRecorder:
@@ -29,7 +36,7 @@ class WorkerRecorder:
     def __init__(self, recorder: Recorder, log_path: Path) -> None:
         self._recorder = recorder
         self._log_path = log_path
-        self._parent_pids: dict[int, int] = {}
+        self._statuses: dict[int, ProcessStatus] = {}
         # When each process of the machine was first listed.
         self._first_times: dict[str, float] = {}
         self._remux_pids: set[int] = set()
@@ -60,17 +67,18 @@ class WorkerRecorder:
         for pid in (int(name) for name, time in self._first_times.items() if now < time + MAX_EXEC_DELAY_S):
             with suppress(OSError), open(f"/proc/{pid}/cmdline", "rb", buffering=0) as command_line:
                 if (role := command_line.read(4096).split(b"\0")[1:2]) in ([b"encode"], [b"remux"]):
-                    _, parent_pid = read_process_status(pid)
-                    if self._log_path.samefile(f"/proc/{parent_pid}/fd/2"):
-                        self._parent_pids[pid] = parent_pid
+                    status = read_process_status(pid)
+                    if self._log_path.samefile(f"/proc/{status.parent_pid}/fd/2"):
+                        self._statuses[pid] = status
                         (self._remux_pids.add if role == [b"remux"] else self._remux_pids.discard)(pid)
-        self._parent_pids = {pid: parent for pid, parent in self._parent_pids.items() if self._is_present(pid)}
-        return sorted(self._parent_pids)
+        self._statuses = {pid: status for pid, status in self._statuses.items() if self._is_present(pid)}
+        return sorted(self._statuses)
 
     def _is_present(self, pid: int) -> bool:
         try:
-            state, parent_pid = read_process_status(pid)
+            status, first_status = read_process_status(pid), self._statuses[pid]
         except OSError:
             return False
         # Only init can reap the zombie of a dead host.
-        return state not in "ZX" or parent_pid == self._parent_pids[pid]
+        is_unreaped = status.state not in "ZX" or status.parent_pid == first_status.parent_pid
+        return is_unreaped and status.start_ticks == first_status.start_ticks
