@@ -45,10 +45,24 @@ def is_throttled(history: History, change: Json, since: float) -> bool:
     return bool(change["time"] <= end)
 
 
+def is_waiting(history: History, request: Json, time: float) -> bool:
+    """Return whether request is held at time, and belongs to its viewer's latest statement, which is `waiting`."""
+    if not request["start"] <= time <= request["time"]:
+        return False
+    statements = [
+        statement["body"]
+        for statement in history.list_requests("statement")
+        if statement["viewer"] == request["viewer"] and statement["start"] < time
+    ]
+    expected = {"state": "waiting", "generation": request["generation"], "rendition": request["rendition"]}
+    return bool(statements) and statements[-1].items() >= expected.items()
+
+
 def has_waiting_viewer(history: History, change: Json) -> bool:
+    """The crowd and the members do not mark their requests as awaited."""
     return any(
-        request.get("is_awaited")
-        and (request["film"], request["rendition"]) == (change["film"], change["rendition"])
+        (request["film"], request["rendition"]) == (change["film"], change["rendition"])
         and request["start"] - STATEMENT_EFFECT_S <= change["time"] <= request["time"] + STATEMENT_EFFECT_S
+        and (request.get("is_awaited") or is_waiting(history, request, change["time"]))
         for request in history.list_requests("segment")
     )

@@ -35,6 +35,13 @@ def make_slow_interval(silence_s, end=3):
     return make_request(100, 20, kind="link_media", span=span, longest_silence=[101, 101 + silence_s])
 
 
+def make_unmarked_hedge(state):
+    """The viewer's request is held from its statement at 100 s, and does not say that it is awaited."""
+    statement = make_request(100, kind="statement", body={"generation": 2, "state": state, "rendition": "360p"})
+    hedge = make_change(104, action="moved", late_index=6)
+    return [statement, make_request(100, 5, index=6, **REFUSAL), hedge]
+
+
 def make_playlist(time, digest):
     return make_request(time, kind="link_playlist", path="/360p/index.m3u8", digest=digest)
 
@@ -92,6 +99,7 @@ def make_discard_at_revocation():
         ),
         ("hold_exceeded", [make_slow_interval(15.1)]),
         ("hold_exceeded", [make_slow_interval(7, end=1)]),
+        ("change_without_cause", make_unmarked_hedge("playing")),
         ("playlist_changed", [make_playlist(100, "first"), make_playlist(101, "second")]),
         ("link_stalled", [*make_kept_film(), make_record("link_wait", 116, start=100)]),
         ("player_failed", [make_record("playback", 100, has_exited=True), make_fault(99)]),
@@ -115,6 +123,7 @@ def test_planted_violation_is_found(check, planted_records):
     [
         [make_cut_stream(100, 7.1)],
         [make_slow_interval(14.9)],
+        make_unmarked_hedge("waiting"),
         [make_request(100, kind="resume", status=416), make_record("resumed_segment", 100, digest=DIGEST)],
         [make_cut_stream(100, last_byte_time=100.6), make_statement(100.5, 3)],
         [make_playlist(100, "first"), make_playlist(101, "first")],
