@@ -138,6 +138,19 @@ def test_seek_to_the_end_shows_the_last_picture_and_ends(host, film_id, open_pag
     )
 
 
+def test_webkit_does_not_play_into_the_end_during_a_seek_to_it(host, film_id, open_page):
+    events = open_page(host, film_id, "webkit").run_script(
+        """await startPlayer();
+        await waitForPlayback(0);
+        const events = [];
+        ["pause", "playing", "seeked"].forEach((name) => video.addEventListener(name, () => events.push(name)));
+        player.seek(999);
+        await waitUntil(() => video.ended && events.includes("seeked"));
+        return events;"""
+    )
+    assert "pause" in events[: events.index("seeked")]
+
+
 @pytest.mark.parametrize("earlier_rate", [1, 2])
 def test_webkit_continues_at_the_position_and_rate_of_a_wait(host, film_id, open_page, earlier_rate):
     page = open_page(host, film_id, "webkit")

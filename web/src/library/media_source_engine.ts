@@ -132,7 +132,12 @@ export class MediaSourceEngine implements Engine {
   }
 
   seek(positionS: number): void {
-    this.#context.playhead.seek(positionS);
+    const { video, film, playhead } = this.#context;
+    if (isWebKit() && positionS >= film.duration_s) {
+      // WebKitGTK can return to time 0 or crash if playback reaches the end while the seek completes.
+      video.pause();
+    }
+    playhead.seek(positionS);
     this.#handleSeek();
   }
 

@@ -76,10 +76,14 @@ export class ProgressMonitor {
     this.#probe?.stop();
   }
 
-  /** A browser may move on by a few frames and stall again, which is the same stall. A seek can deadlock WebKit. */
+  /**
+   * A browser may move on by a few frames and stall again, which is the same stall. Before its first frame, a seek
+   * can deadlock WebKit.
+   */
   #mayReset(positionS: number): boolean {
     const isRepeated = Math.abs(positionS - this.#resetPositionS) < EMPTY_BUFFER_S;
-    return !isRepeated && this.#video.readyState > HTMLMediaElement.HAVE_NOTHING && !isWebKit();
+    const { readyState, played } = this.#video;
+    return !isRepeated && readyState > HTMLMediaElement.HAVE_NOTHING && (played.length > 0 || !isWebKit());
   }
 
   /** WebKit on a phone loads no video that the user has not started, so its probe would never end. */

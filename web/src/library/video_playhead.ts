@@ -1,6 +1,7 @@
-import type { SeekRange } from "./api.js";
+import { sleepFor, type SeekRange } from "./api.js";
 import type { Position } from "./segment_run.js";
 import type { PlaybackState } from "./viewing.js";
+import { isWebKit, waitForFrame } from "./webkit.js";
 
 /** Browsers stop this far before the end of the buffer. */
 export const EMPTY_BUFFER_S = 0.5;
@@ -10,6 +11,8 @@ const BUFFER_HOLE_S = 0.1;
 const SEEK_POINT_OFFSET_S = 1e-3;
 /** No frame has the time of the film's end, so a seek to the end first presents the frame this far before it. */
 export const LAST_FRAME_OFFSET_S = 0.03;
+/** Without compositing, WebKitGTK reports no frames. */
+const LAST_FRAME_TIMEOUT_MS = 3000;
 
 /** Returns the position to seek to after the proxy has chosen `chosenS` for an approximate seek to `requestedS`. */
 export function getSeekTargetS(requestedS: number, chosenS: number): number {
@@ -27,7 +30,8 @@ export class VideoPlayhead {
   /** The target of the seek in progress, if the library knows of it. */
   #seekTargetS = NaN;
   #isSeekingToEnd = false;
-  #hasRepeatedSeek = false;
+  /** WebKitGTK can end a seek before it has decoded the frame. This resolves when it presents the last one. */
+  #lastFrame?: Promise<void>;
   /** The `currentTime` of the video element without media at the latest seek(). */
   #earlyTimeS = 0;
   /** The latest `currentTime` that getPositionS() has read, except for the 0 that WebKitGTK can report after an error. */
@@ -71,7 +75,7 @@ export class VideoPlayhead {
       this.#setCurrentTime(timeS);
       this.#seekTargetS = this.#video.currentTime;
       this.#isSeekingToEnd = isSeekingToEnd;
-      this.#hasRepeatedSeek = false;
+      this.#lastFrame = isSeekingToEnd && isWebKit() ? waitForFrame(this.#video, timeS - EMPTY_BUFFER_S) : undefined;
     } else {
       this.#earlyTimeS = this.#video.currentTime;
     }
@@ -121,14 +125,18 @@ export class VideoPlayhead {
     if (video.seeking) {
       return;
     }
+    const lastFrame = this.#lastFrame;
+    if (this.#isSeekingToEnd && lastFrame && video.paused) {
+      void Promise.race([lastFrame, sleepFor(LAST_FRAME_TIMEOUT_MS)]).then(() => {
+        if (this.#lastFrame === lastFrame && this.isOwnSeek()) {
+          this.#lastFrame = undefined;
+          this.finishSeek();
+        }
+      });
+      return;
+    }
     this.#seekTargetS = NaN;
     if (this.#isSeekingToEnd && video.paused && !video.ended) {
-      if (video.readyState < HTMLMediaElement.HAVE_FUTURE_DATA && !this.#hasRepeatedSeek) {
-        // WebKitGTK ends a seek that has waited for its media before it decodes the frame.
-        this.seek(this.#durationS);
-        this.#hasRepeatedSeek = true;
-        return;
-      }
       this.#seekTargetS = video.duration;
       this.#setCurrentTime(video.duration);
     }

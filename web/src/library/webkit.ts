@@ -36,6 +36,17 @@ export function advanceDecodingTimes(segment: Bytes, initSegment: Bytes): Bytes 
   );
 }
 
+/** Resolves when `video` presents a frame from `minTimeS` on, and never if it does not report frames. */
+export function waitForFrame(video: Partial<HTMLVideoElement>, minTimeS: number): Promise<void> {
+  return new Promise((resolve) => {
+    const checkNextFrame = (): void =>
+      void video.requestVideoFrameCallback?.((_, { mediaTime }) =>
+        mediaTime >= minTimeS ? resolve() : checkNextFrame(),
+      );
+    checkNextFrame();
+  });
+}
+
 /** During a wait, its clock may run on and a new rate is lost. A seek to the position of the wait corrects both. */
 export class WaitCorrector {
   #wait?: { startMs: number; rate: number; durationMs: number; positionS: number };

@@ -25,37 +25,26 @@ test("the position follows any other change of currentTime", () => {
   }
 });
 
-globalThis.HTMLMediaElement = class {
-  static HAVE_NOTHING = 0;
-  static HAVE_FUTURE_DATA = 3;
-};
-
-for (const [readyStates, expectedTimesS] of [
-  [[4], [119.97, 120]],
-  [
-    [2, 4],
-    [119.97, 119.97, 120],
-  ],
-  [
-    [2, 2],
-    [119.97, 119.97, 120],
-  ],
-]) {
-  test(`a paused seek to the end is repeated once if it ends without its frame: readyState ${readyStates}`, () => {
-    const { video, playhead } = createPlayhead(21);
-    const timesS = [];
-    Object.defineProperty(HTMLMediaElement.prototype, "currentTime", {
-      configurable: true,
-      set(timeS) {
-        video.currentTime = timeS;
-        timesS.push(timeS);
-      },
-    });
-    Object.assign(video, { readyState: 4, paused: true, duration: 120 });
-    playhead.seek(120);
-    for (video.readyState of readyStates) {
-      playhead.finishSeek();
+test("in WebKit, a paused seek to the end leaves the last frame's time only when that has been presented", async () => {
+  const { video, playhead } = createPlayhead(21);
+  Object.defineProperty(globalThis, "navigator", { value: { userAgent: "AppleWebKit/605.1.15" } });
+  globalThis.HTMLMediaElement = class {
+    static HAVE_NOTHING = 0;
+    set currentTime(timeS) {
+      video.currentTime = timeS;
     }
-    assert.deepEqual(timesS, expectedTimesS);
-  });
-}
+  };
+  let frameCallback;
+  const requestVideoFrameCallback = (callback) => (frameCallback = callback);
+  Object.assign(video, { readyState: 4, paused: true, duration: 120, requestVideoFrameCallback });
+  playhead.seek(120);
+  playhead.finishSeek();
+  for (const [mediaTime, expectedTimeS] of [
+    [21, 119.97],
+    [119.96, 120],
+  ]) {
+    frameCallback(0, { mediaTime });
+    await new Promise(setImmediate);
+    assert.deepEqual([video.currentTime, playhead.getPositionS()], [expectedTimeS, 120]);
+  }
+});
