@@ -27,8 +27,8 @@ finished; for the others they are single waits. The machines' shares are those o
 | **Cold seeks and switches, before the fault (33,660)** | **0.02 typical; 0.43 at p99** | **0.04** | **0.18** | **0.75** | 7.3 | The same | Slower machines; the last are more work |
 | Of those, transcodes (670) | 0.38; 3.94 | 0.45 | 1.28 | 4.67 | 7.3 | The same | More work: the pre-roll of 2160p HDR |
 | Warm ones (6,904) | 0.02 to 0.04 | 0.07 | 0.22 | 0.52 | 2.1 | The same | Slower machines |
-| All, in the loss's first 30 s (20,564) | 10.3 at p99 | 0.11 | 2.16 | 11.8 | 23.3 | 35; 12; 6; 45% | The fault: 1,250 waits include a stock player's timeout |
-| Those of our own player (10,290) | 2.1 at p99 | 0.14 | 1.36 | 4.16 | 11.5 | The same | The fault: two timeouts of 1 s, then suspicion at each host |
+| All, in the loss's first 30 s (20,564) | 10.3 at p99 | 0.11 | 2.16 | 11.8 | 23.3 | 35; 12; 6; 45% | The fault: 1,250 waits took 10 s, a stock player's timeout, or more |
+| Those of our own player (10,290) | 2.1 at p99 | 0.14 | 1.36 | 4.16 | 11.5 | The same | The fault: its slowest 1% in `source` spent 3.4 of 5.1 s on requests that got no reply |
 | Cold, in the next 60 s (30,013) | 0.48 at p99 | 0.05 | 0.31 | 1.27 | 11.4 | 28; 10; 6; 55% | Slower machines |
 | All, in the return's first 30 s (20,828) | 0.44 at p99 | 0.08 | 0.53 | 2.39 | 15.8 | 27; 12; 15; 46% (to the end) | Not traced; the longest are stock seeks in `source` |
 
@@ -79,7 +79,7 @@ without excusing 23 outages of machines. 102 waits stayed unserved.
 |---|---|---|
 | 608 | A host takes films over | 317 hosts had reported themselves slow. For 268, their machine had lost a quarter or more of the last 40 s to its hypervisor, as 23% of all machines had at three sampled times. The reports were true, but the checker knows only injected faults |
 | 113 | A run leaves a slow or unreachable host | Half are by owners on such machines. 41 are around the site's return, for which [removals are now postponed](failure-domains.md) |
-| 54 | A run is split for a statement that the checker does not see | The 12 of a smaller run were stock players that stalled briefly at each segment. The checker has since learned [their drift](stock-viewers.md); this history was not checked again |
+| 54 | A run is split for a statement that the checker does not see | The 12 of a smaller run were stock players that stalled briefly at each segment. The checker has since learned to count their drift; this history was not checked again |
 | 40 | Other changes | Not read |
 | 193 | Starved | 109 opens in the first 90 s, and 71 seeks and stalls in the minute after the return. Not traced |
 
