@@ -110,6 +110,17 @@ export class MediaPipeline {
     return isAfterGap && !run.isComplete ? this.#options.timeline.getStartS(run.endIndex) : undefined;
   }
 
+  /** Returns the end of the damaged video segments at `positionS`, as far as it is known. Their audio is not needed. */
+  getDamageEndS(positionS: number): number | undefined {
+    const [{ timeline }, { run, damagedIndexes }] = [this.#options, this.video];
+    const firstIndex = timeline.findIndex(positionS);
+    let index = firstIndex;
+    while (damagedIndexes.has(index) && run.hasPassed(timeline.getStartS(index))) {
+      index += 1;
+    }
+    return index > firstIndex && index < timeline.segmentCount ? timeline.getStartS(index) : undefined;
+  }
+
   getDamage(): EngineStatus["damage"] {
     const { timeline, playhead } = this.#options;
     const [firstIndex, index] = [

@@ -106,13 +106,14 @@ export class ProgressMonitor {
     const { positionS, rate } = this.#playhead.getPosition();
     const starts = Array.from({ length: buffered.length }, (_, index) => buffered.start(index));
     const nextIndex = starts.findIndex((startS) => startS > positionS);
-    const gapEndS = nextIndex < 0 ? this.#pipeline.getOpenGapEndS() : starts[nextIndex];
     const earlierCount = nextIndex < 0 ? starts.length : nextIndex;
     const gapStartS = Math.max(earlierCount > 0 ? buffered.end(earlierCount - 1) : 0, positionS);
+    const damageEndS = this.#pipeline.getDamageEndS(gapStartS);
+    const gapEndS = damageEndS ?? (nextIndex < 0 ? this.#pipeline.getOpenGapEndS() : starts[nextIndex]);
     if (
       gapEndS === undefined ||
       gapStartS - positionS > EMPTY_BUFFER_S ||
-      !this.#pipeline.isGapFinal(gapStartS, gapEndS)
+      (damageEndS === undefined && !this.#pipeline.isGapFinal(gapStartS, gapEndS))
     ) {
       return;
     }

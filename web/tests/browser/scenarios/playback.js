@@ -101,6 +101,11 @@ export async function skipDamagedSegments(driver, { duration_s }) {
 export async function playThroughLongDamage(driver, { rendition, message, resume_s }) {
   const refusal = { error: "source_damaged", retryable: false, message: "damaged" };
   await driver.mockReplies(new RegExp(`${rendition}(-source)?/[1-4]\\d\\.m4s`), 422, () => refusal);
+  if (rendition !== "audio-0") {
+    // The skip must not wait for the sound that it skips.
+    const timeout = { error: "hold_timeout", retryable: true, message: "not ready" };
+    await driver.mockReplies(/audio-0(-source)?\/[2-4]\d\.m4s/, 503, () => timeout);
+  }
   await driver.openFilm("360p");
   await driver.seekExactly(19);
   await driver.waitForText(message);
