@@ -105,6 +105,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [How the player library uses hls.js](player-library.md)
 - [Switching quality in the player](player-quality-switch.md)
 - [Browsers on an overloaded machine](overloaded-browsers.md)
+- [Rare stalls and restarts in browsers](browser-stalls.md)
 - [Presses, pasted links and messages in the pages](page-input.md)
 - [The page on a TV](tv-page.md)
 - [Plain links](plain-links.md)
