@@ -86,3 +86,18 @@ without excusing 23 outages of machines. 102 waits stayed unserved.
 Without a fault, 1,000 hosts on the later commit 4c512854 had no slow host and no such change, and two starved seeks of 2.5 and 2.7 s.
 
 `merge` took 9 minutes for this history on eight cores, and the digests were 0.9 GB compressed. One machine's samples were lost to a race in the sampler.
+
+## At full cost
+
+Twelve hosts with 240 viewers, real bytes and links of 1 Gbit/s, on commit 77088e16; [the manual](../docs/scaling.md) has both runs. Without a fault the median host used 1.8 of its four cores and sent 250 Mbit/s, and no task waited for its disk.
+
+| Wait (count) | Limit | 50% | 90% | 99% | Last | The slowest consist of |
+|---|---|---|---|---|---|---|
+| Cold (496) | 0.72 at p99 | 0.06 | 0.32 | 1.67 | 2.12 | Transcodes, which are 19 of them |
+| A stock player's in a transcode (9) | 0.52 | 0.99 | | | 2.12 | 1.0 s for the request that it abandoned, and 1.1 s for the lower rendition |
+| Our player's in a transcode (10) | 1.1 to the last byte | 0.52 | | | 1.67 | Encoding, 1.58 s |
+| A stock player's in `source` (220) | The bytes over the link | 0.09 | 0.36 | 0.82 | 0.83 | The earlier segments of the keyframe interval, 0.60 s |
+| Warm (163) | A bare transfer: 0.12, and 0.39 at p99 | 0.05 | 0.13 | 0.36 | 0.38 | The transfer |
+
+The four slowest waits were stock players whose first transcode missed their 1 s, which then paid for a second one. A link's segments are not streamed, so its first byte comes with its last. Streaming them to such
+players is what we would try next; whether real ones would then keep their request is untested.
