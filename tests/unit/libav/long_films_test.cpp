@@ -228,6 +228,17 @@ TEST(JoinedRecordingsTest, ASilentStillPictureBeforeAJoinPlaysIfBFramesAreDecode
   }
 }
 
+TEST(JoinedRecordingsTest, ALastFrameWithoutAPresentationTimeIsShownBeforeAJoinAndAtTheEnd) {
+  const FilmWorkspace workspace;
+  // Whether that frame begins a PES packet, and so has a timestamp, depends on the sizes of the frames before it.
+  for (const int frame_count : {48, 49, 50, 51, 52, 53}) {
+    workspace.generate_film(
+        {"part.mpg", "-c:v mpeg2video -q:v 8 -bf 2 -g 15 -f vob", "-an", "25", "null", frame_count / 25.0});
+    workspace.run_command("cat part.mpg part.mpg > film");
+    EXPECT_EQ(IndexedFilm(workspace.get_path("film")).media.info.timeline.frame_count, 2 * frame_count);
+  }
+}
+
 TEST(JoinedRecordingsTest, ManyPartsWithAnIdleTrackFitIntoTheIndex) {
   const FilmWorkspace workspace;
   workspace.generate_film({.audio_options = "-c:a ac3", .duration_s = 3});

@@ -376,7 +376,8 @@ double find_last_time_s(Demuxer& demuxer, std::vector<double> times_s, double fr
 /// Returns the time at which the consecutive video `records` end, without those that are later than `last_time_s`.
 double get_video_end_s(std::vector<PacketRecord> records, double last_time_s, double frame_duration_s) {
   std::erase_if(records, [=](const PacketRecord& record) { return record.time_s > last_time_s; });
-  if (!records.empty() && records.back().packet_count > 1) {
+  // A reordered stream shows a frame after its last decoding time, but MPEG-PS may not state that frame's time.
+  if (!records.empty() && (records.back().packet_count > 1 || records.back().decoding_time_s == last_time_s)) {
     const PacketRecord& last = records.back();
     const bool is_reordered =
         std::ranges::any_of(records, [](const PacketRecord& record) { return record.time_s > record.decoding_time_s; });
