@@ -70,6 +70,20 @@ on some processors with the same profile id. It is now set on all.
 | x264 without `mbtree` and its lookahead | The first fragment 6 to 17 ms sooner; 32% more bytes in 720p, and -0.64 dB in 1080p |
 | `weightp=0`, `psy=0`, `asm=avx512` | At most 2% |
 
+## Together
+
+On an idle machine, [the playable fragment](../docs/performance.md#cold-waits-with-x264) took 219 / 742 ms against fd916d25's 490 / 1,127, and the last byte 390 / 881. So the ratio at p99 fell from 0.71 to 0.66, and
+that of the last byte at p50 from 0.83 to 0.79. Both still miss, and the gain is smaller than the single workers above had suggested. I did not find out why.
+
+| Seed, 108 waits each | Playable, fd916d25 | Playable | Last byte |
+|---|---|---|---|
+| 94101 | 506 / 1,222 | 222 / 742 | 390 / 881 |
+| 94102 | 469 / 1,049 | 213 / 733 | 381 / 869 |
+| 94103 | 514 / 1,045 | 217 / 649 | 401 / 842 |
+
+A ratio of 0.6 is 676 ms. With no idle core at all, 742 ms would become about 685, so it needs less work and not more overlap. The same comparison for 2160p HDR did not finish within the 270 s that I had allowed
+a round, so HDR has only the medians above.
+
 ## What stands in the way
 
 The pre-roll is half to 70% of the slowest waits. It is FFmpeg's decoder on 3.7 of four cores, and runs no filter. Every frame of it is a reference, so none can lose its loop filters without changing the segment.

@@ -58,7 +58,7 @@ to last without. The fragments had to add up to the segment, and both passes had
 | 10-bit H.264, HEVC, VP9 and AV1, with sizes that are no multiple of 8, full range, interlacing or temporal layers; MPEG-4 | 7 | Right |
 | Slide rates from 1/3 to 19.999 | 8, in five containers | No frame lost |
 | Audio that moves to another PID, also with another codec | 3, scanned | Right, apart from the window of 0.25 s before the move in two of them |
-| A silent still picture before a join | 4, sampled and scanned | **One refused.** In MPEG-PS, the first frame after the join is lost |
+| A silent still picture before a join | 4, sampled and scanned | **One refused.** In MPEG-PS, **a frame was lost** at the join, and further films showed the same at any join and at the end |
 | Captions with B-frames | 8, in four containers | **Garbled in AVI, and in H.264 in MPEG-PS.** The test of the fix showed the same in elementary streams |
 | The bit rate of `source` beside 5.1 audio that is silent for 4 to 8 s of 60 | 7 | **32% and 60% too high** with FLAC and WavPack; now 5% and 11%. Still 30% with Vorbis, 92% with 24-bit ALAC and 140% with TTA, until the scan, after which all are within 1% |
 | One line in a legacy encoding | 10, four of them Romanian | Right. ISO 8859-16 gives ş and ţ for ș and ț |
@@ -67,6 +67,7 @@ to last without. The fragments had to add up to the segment, and both passes had
 |---|---|---|
 | Still picture | B-frames were decoded after the frame that ends it, and a seek began among them | A jump that indexing has found is never refused |
 | Captions | Decoding times were taken for presentation times, and only MPEG-2 had a display order | The picture order count gives that of H.264 and HEVC, and a decoding time only anchors a sequence |
+| Lost frame | The frame that is shown last had no presentation time, so the part ended one frame early | A reordered stream shows a frame after its last decoding time. My first condition also accepted a damaged decoding time, which an existing test caught |
 | Bit rate | Samples were weighted by their duration, and a silent one lasts longest before it reaches the size limit | They have equal weights |
 
 In two program streams with frames of 96x48, most of which have no timestamp, three of 420 frames are lost where FFmpeg repeats as many. GStreamer's lead was not tried again.

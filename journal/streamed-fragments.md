@@ -43,7 +43,7 @@ A fragment of 6 frames left at 49% and 42% of a segment of about 26 frames, so t
 
 ## Results
 
-[The figures](../docs/performance.md#cold-waits-with-x264) are those of a31b39c3. Its three rounds, cumulatively, gave 256 / 912, 245 / 844 and 230 / 844 ms against 482 / 1,199, 486 / 1,195 and
+These figures are those of a31b39c3; [later changes](cold-wait-phases.md) have lowered them. Its three rounds, cumulatively, gave 256 / 912, 245 / 844 and 230 / 844 ms against 482 / 1,199, 486 / 1,195 and
 482 / 1,181, so the first round alone missed the ratio of 0.5 at p50. By case, in milliseconds at p50 / maximum of 81:
 
 | | fd916d25 | First fragment | The target's fragment | Last byte |
@@ -97,9 +97,25 @@ The simulator's viewers with and without `stream=true`, side by side on four cor
   together after 2.3 s. The same run alone had no violation.
 - The last two hosts are overloaded, and refusals decide their waits. Every stall of `scattered-host` was during a switch, and none in the segment that ended a wait.
 - `evening-overload` saturated the four cores, and both variants had dozens of violations, so it shows nothing. Its stalls were 735 and 1,682 s, four fifths of them in
-  `source` or saved segments. Whether streaming adds stalls in an overloaded fleet is therefore not measured.
+  `source` or saved segments. It was [measured again](#under-overload).
 - By reading: a run that is throttled during a wait keeps the wait's priority for that job. A viewer who begins to play on its fragments ends that, and so can stall within the
   segment instead of after it.
+
+### Under overload
+
+`evening-overload` on six scaled hosts, with a byte divisor of 64. The variants ran one after the other on four cores of a loaded machine, on seeds 81001 to 81003. No run had a violation or an unserved wait. Seconds, p50 / p99 (count):
+
+| | Whole | Streamed |
+|---|---|---|
+| Cold | 0.02 / 0.67 (543) | 0.03 / 0.77 (548) |
+| Their p99 by seed | 0.67, 0.68, 0.66 | 0.84, 0.48, 0.60 |
+| Approximate seeks in a transcode, p50 | 0.28 (94) | 0.18 (99) |
+| Exact ones, p50 | 0.44 (40) | 0.36 (40) |
+| Stalled seconds by seed, of about 118,000 | 0, 0, 0 | 0.54, 0, 0 |
+| Refusals; the proxies' CPU seconds | 41; 928 | 41; 932 |
+
+The first streamed run was the only one without a raised priority over the machine's other work, and its warm p99 was 0.39 s. It has the three stalls and the longest wait, 1.98 s. So these runs show no cost of streaming under overload, but
+cannot exclude a few stalls.
 
 ## The player
 
