@@ -142,6 +142,10 @@ The guess that sorting was most of the rebuild was wrong. Ignoring other changes
 Two listings had maxima of 102 and 104 ms. Formatting WebDAV's dates with `strftime`, and computing a link's size once, took its p50 from 44 to 28 ms. Decoding a record without
 its prefix, instead of renaming each key, took that of a member with 5,000 films from 46 to 41 ms. Both are single runs under different loads, so the second gain may be noise.
 
+Two later runs of 300 requests for each listing. On eight cores of an idle machine, beside an import on other cores, the p99 was at most 85 ms ("continue" of the
+member with 5,000 films) and one request took 105 ms; the two rows of title pages were cut from its output. On four shared cores at a load average of 75 to 110,
+three rows missed 100 ms at p99: a page of titles with 216 and 180 ms, and that "continue" with 152 ms.
+
 ## Which stream is the oldest
 
 The system test of the stream limit once ended the newer of two streams. A stream's start was the latest playback in its first report, so two that began within 2 s were ordered by chance.
