@@ -75,3 +75,44 @@ Debian 12. The first two have been fixed since, as K7 and K6:
 | `IrregularFilmTest`, `Mp4Mpeg4WithEveryFrameFlagged` | Frames from 48 on, and again from 96 on, differ from FFmpeg's own decode |
 | `test_ass_styles_and_positions_are_drawn_unless_a_font_is_missing[chromium]` | The dialogue was not on the canvas. It passed in the first pass |
 | `test_film_plays_from_one_seeder[http-True-TransmissionSeeder]` | Transmission never reported that it was ready. It passed in the first pass |
+
+## Release 0.4.0
+
+About 60,000 lines had changed since the second pass. The machine had a load average of 70 to 290 throughout.
+
+| Check | Commit | Result |
+|---|---|---|
+| `make demo` and `make package` in a fresh clone | 652ce5af | Chromium played and sought in the demo. Installed into a minimal Debian 12 without recommended packages, the guide's commands worked, and Chromium and mpv played |
+| Unit tests on two cores | 652ce5af | 2,414 of 2,415, in 60 minutes; see the precompiled header below |
+| System tests on two cores: the 33 files that most depend on speed | 652ce5af, 010269db | 99 of 99; 144 of 144, and 8 expected failures |
+| `asan`, 21 files of system tests | 064dfcef | No report. 212 passed and 4 failed |
+| `asan`, 9 files | 6e32245f | No report. 92 of 92, and one expected failure |
+| `asan`, `evening-faults-overlapping` and `evening-premiere-outage` on six scaled hosts, seed 54101 | 064dfcef | No report, and no wrong, lost or stale byte in 13,069 checked segments. Each host got a tenth of a core, so there were 479 starved waits, two late replies and two violations of P4 |
+| Debian 13, without optimization | 061bfcb9; 0bb97c86 | 601 of the 604 tests of `libav_test` and `media_test`, and the other three after their fix. On the later commit, every program and unit test compiled |
+
+| Check | Finding | Kind |
+|---|---|---|
+| Debian 13 | **The source did not compile,** for the second time because a header lacked `<cstdint>` | Product |
+| The package | Without recommended packages it had no certificate authorities, which HTTPS trackers and web seeds need | Product |
+| Debian 13 | FFmpeg 7 ignores the output options `-color_trc` and `-color_primaries`, so the HDR films of five test files and four benchmarks were SDR. It also writes two audio frames for `-frames 1` | Test |
+| `asan` | A test took the state `kept` for the catalogue's `was_kept`, which follows it by a synced write. With 400 ms added to each `fsync` it failed, and after the fix it passed three times of three. Ten other files passed with 100 or 400 ms | Test |
+| `asan` | The test of slow readers measured the sanitizer's quarantine | Test |
+| `asan` | In two tests of unhealthy hosts, instrumented workers at a low priority made no progress for 5 s, so their hosts were rightly sick. Both passed at the normal priority | None |
+| Two cores | `JsonTest` failed in a build with a precompiled `nlohmann/json.hpp`, and a two-line program passes without it. The header then instantiates the serializer of integers before `core/json.hpp` specializes it, which silently removes the range check. **Do not precompile that header alone** | None |
+
+Preloading the simulator's `playhead-sim-slow-disk.so` turned a rare failure into a certain one in a minute, where repetitions would have needed luck.
+
+### The scripts of earlier bugs
+
+Of the 181 scripts that reproduce [earlier bugs](bugs/), 175 gave the right value at once, as did 73 older ones. They found no regression. Ten of their lines
+looked for chunks in the former directory, and were corrected first, because they would have passed on an empty list.
+
+| Script | Result |
+|---|---|
+| [D10](bugs/d10-dead-disk-counts-as-copy.md) | Its set-up, a preparation of 1,000 segments, exceeded 120 s at a load of 290. A second run passed |
+| [V13](bugs/v13-late-switch-is-kept.md) | Its set-up gives Firefox 0.5 s to begin a switch, and failed once. Three further runs passed; the cause was not proven |
+| [C10](bugs/c10-old-host-drops-keep.md) | [Retired](catalogue-join.md#promises-and-cases-that-changed): 0.2.0 no longer runs beside this release |
+| [D22](bugs/d22-smaller-quota-evicts-nothing.md), both modes | [Retired](source-store.md#promises-that-changed): it expects the eviction of a released film, which is now in the trash. Its unit test covers the cache |
+| [D15](bugs/d15-failed-stat-hides-chunk.md), one of two | Retired: a start no longer calls `stat` on a chunk, so the fault cannot be injected. The same with a failing `pread` passes |
+
+Not run: `tsan`, the unit tests under `asan`, the system tests on Debian 13, and the service under systemd.
