@@ -61,3 +61,7 @@ The hold is shorter than a player's timeout, because a client that times out als
 The collapse came back in two runs of seed 21, after 20 and 30 s of the rush, and lasted although no viewer was left: 3,000 opens a second that time out fill the core by themselves. The profile is flat. Checking the token has 2.5% of it, so
 refusing before that would gain little. Admission is the part that a host controls: it went on until five short delays in a row no longer occurred, which is at saturation. While 100 or more new viewers are held,
 it now needs a mean delay of 2 ms. One viewer in 2 s is admitted regardless, so that refusals alone cannot lock everybody out.
+
+With that, seed 21 interrupted the first viewers for 0.05% of the time, against 33 and 22% before. No request timed out, 1,555 others were admitted, and 1,800 to 2,600 opens a second were refused. It is one run, at a load of 50 to 65
+where the earlier two had 150 or more, so it does not show how much the change gains by itself. In another, other processes took the hosts' core, requests timed out before the rush began, and the fleet collapsed as before (53%).
+Refusals that fill the core alone still do that, because they have the same priority as a playing viewer's requests.

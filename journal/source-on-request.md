@@ -149,6 +149,17 @@ So the earlier 50 to 71 ms were mostly the shared cores. Loopback hides the larg
 
 `asio::async_write` also gave each system call only 64 KiB, both for TLS and for a streamed body. It now offers all. The two changes were not timed apart.
 
+Three hosts with one busy core each, over loopback, in ms:
+
+| Build | Seeks | First byte, p50 / p90 / p99 | Last byte with the audio, p50 |
+|---|---|---|---|
+| Before | 80 | 19 / 34 / 74 | 23 |
+| The two calls | 80 | 17 / 25 / 44 | 29 |
+| And whole writes, at half the load; two runs | 300 | 16 to 17 / 22 to 24 / 31 | 28 to 30 |
+
+So on loopback the first byte gains about 2 ms, and the last loses about 5: the edge joins the parts with one more copy, and on one core it sends while it receives. The expected gain of 36 ms at 1 Gbit/s is a calculation. No run had such
+a link, or idle cores. The holder's eight copies remain, and a seek on one host takes 10 ms.
+
 ### Round trips
 
 Two runs of the first 120 s of `evening-premiere` on 15 scaled hosts, with 20 ms between the sites. In the quieter one, the 82 approximate seeks of our player in `source` took 26 ms at p50 and 33 at p90, which is the one

@@ -136,3 +136,7 @@ Tried on two cores at a load of 150 to 300, as the proxy's CPU time per request 
 | The read on the sending thread (3) | 357 to 419 | 322 to 377 | Kept |
 | And one buffer for each thread (mean of 6) | 411 | 417 | Dropped |
 | And one call for the whole body (mean of 6) | 407 | 383 | Kept. The body's reservation covers the kernel's copy until it has drained |
+
+Both kept changes together, on two cores at a load of 100: 3,390 to 4,170 requests a second without, and 3,970 to 5,110 with (three alternating runs of two samples), a gain of 19%. In five further pairs, a request took 335 to 406 µs
+against 291 to 363, and 189 to 266 in nginx. That gain would turn the idle machine's 45% into about 54%, which was not measured. What stands in the way of the limit of 70% is the event loop, with a fifth of the time, in which
+only the allocator has over 5%.
