@@ -49,12 +49,12 @@ before the last row, without the action that fills etcd.
 background. It now saves it before it replies, and the oracle follows the removal from disk to disk. Histories do not detect the removal of that
 save, because their disks take no time; a unit test does. Seeds 300,000 to 302,999 pass with the stricter oracle.
 
-A later run of seeds 400,000 to 435,499 on commit 2170dee1, which ended there for lack of CPU time, had **two failures in 35,500**. Both replay, and neither is fixed.
+A later run of seeds 400,000 to 435,499 on commit 2170dee1, which ended there for lack of CPU time, had **two failures in 35,500**. Both are now a test.
 
 | Seed | History | Cause, from the log and the code |
 |---|---|---|
-| 424666 | Host 1 moves to another fleet, whose operator purges the film, and moves back. Host 0 loses its catalogue files and cannot read etcd | Host 0 takes its peer's fleet id and entries, and joins them into its manifest. Its trash may expire before it has read the id, so the copy goes after the retention period. The timer should not run until then |
-| 429209 | A host crashes during a purge, moves to another fleet, and loses its catalogue files | Once it has read the new id, its manifest still has the old fleet's `purged`, because the catalogue has no entry yet whose id would import it. The manifest should be imported by the fleet's id |
+| 424666 | Host 1 moves to another fleet, whose operator purges the film, and moves back. Host 0 loses its catalogue files and cannot read etcd | Host 0 takes its peer's fleet id and entries, and joins them into its manifest. Its trash could expire before it had read the id, so the copy went after the retention period. Nothing expires until then |
+| 429209 | A host crashes during a purge, moves to another fleet, and loses its catalogue files | Once it has read the new id, its manifest still has the old fleet's `purged`, because the catalogue has no entry yet whose id would import it. The manifest is now imported by the fleet's id |
 
 ## Removing a safeguard
 

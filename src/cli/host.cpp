@@ -287,7 +287,7 @@ class Host {
   SegmentService& segments_ = cluster_.get_segments();
   std::unique_ptr<Swarm> swarm_ = make_swarm(loop_, storage_.get_quota(), directory_, config_.swarm);
   FleetSourceManager source_manager_{{{loop_, film_rpc_, cluster_.get_host_directory(), catalogue_, config_.source,
-                                       std::bind_front(&Cluster::is_fleet_known, &cluster_)},
+                                       std::bind_front(&Cluster::find_fleet_id, &cluster_)},
                                       *swarm_,
                                       storage_.get_segment_store(),
                                       storage_.get_source_store(),

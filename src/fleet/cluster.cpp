@@ -251,7 +251,10 @@ Task<> Cluster::leave() {
   }
 }
 
-bool Cluster::is_fleet_known() const { return parts_->catalogue.is_fleet_id_established(); }
+std::optional<std::string> Cluster::find_fleet_id() const {
+  FilmCatalogue& catalogue = parts_->catalogue;
+  return catalogue.is_fleet_id_established() ? std::optional(catalogue.get_replica().get_fleet_id()) : std::nullopt;
+}
 
 Rpc& Cluster::get_film_rpc() { return parts_->film_rpc; }
 

@@ -53,8 +53,8 @@ class Cluster {
   /// Hands over the segments that their replicas lack, for a few seconds at most, and deregisters the host.
   Task<> leave();
 
-  /// Returns whether this process has read the fleet's id from etcd, or runs alone and has started.
-  bool is_fleet_known() const;
+  /// Returns nullopt until this process has read the fleet's id from etcd, or runs alone and has started.
+  std::optional<std::string> find_fleet_id() const;
 
   /// Returns the Rpc for work on films. Other hosts call this one from its registration on, when it would find neither
   /// a film's torrent, nor its index, nor its copies. So these methods wait until the directory has the fleet's hosts.

@@ -17,8 +17,8 @@ struct LibraryContext {
   HostDirectory& hosts;
   Catalogue& catalogue;
   SourceOptions options;
-  /// False until the host has read the fleet's id. Its disk may have been moved from another fleet.
-  std::function<bool()> is_fleet_known = [] { return true; };
+  /// Returns nullopt until the host has read the fleet's id. Its disk may have been moved from another fleet.
+  std::function<std::optional<std::string>()> find_fleet_id;
 
   bool is_owned(const FilmSummary& film) const {
     return hosts.may_be_owner(film.id) && hosts.is_local(find_film_owner(hosts, film));

@@ -129,7 +129,8 @@ Task<> ManifestKeeper::update_copy(CopyKey copy) {
 }
 
 bool ManifestKeeper::is_expired(const State& state) const {
-  return is_withdrawn(state.pins.status) && state.manifest.trash_time >= trash_retention_;
+  // Until the host has read the fleet's id, the removal may be one that a peer has brought from another fleet.
+  return is_withdrawn(state.pins.status) && state.manifest.trash_time >= trash_retention_ && context_.find_fleet_id();
 }
 
 Task<> ManifestKeeper::expire_copy(CopyKey copy) {
@@ -218,6 +219,8 @@ Task<> ManifestKeeper::load_manifest(CopyKey copy) {
 void ManifestKeeper::join_catalogue_entry(const CopyKey& copy, Manifest& manifest) const {
   if (const std::shared_ptr<const FilmEntry> entry = context_.catalogue.find_entry(copy.film)) {
     manifest.entry = join_entries(import_entry(std::move(manifest.entry), entry->fleet_id), *entry);
+  } else if (const std::optional<std::string> fleet_id = context_.find_fleet_id()) {
+    manifest.entry = import_entry(std::move(manifest.entry), *fleet_id);
   }
   const auto record = context_.catalogue.find_summary(copy.film);
   const SourceStore::Copy* const stored = store_.find_copy(copy);
@@ -233,9 +236,9 @@ void ManifestKeeper::advance_state(const CopyKey& copy, State& state) {
   const TimePoint now = context_.loop.now();
   join_catalogue_entry(copy, state.manifest);
   const CopyPins previous = std::exchange(state.pins, list_copy_pins(copy, state.manifest.entry));
-  const bool awaits_fleet_id = state.pins.status > PinStatus::withdrawn_elsewhere && !context_.is_fleet_known();
+  const bool awaits_fleet_id = !context_.find_fleet_id();
   if (awaits_fleet_id) {
-    state.pins.status = PinStatus::withdrawn_elsewhere;
+    state.pins.status = std::min(state.pins.status, PinStatus::withdrawn_elsewhere);
   }
   const Duration elapsed_time = now - std::exchange(state.update_time, now);
   // The film may have been undeleted and removed again since the last join, or removed after its release.

@@ -71,7 +71,7 @@ HistoryFleets::Host::Host(HistoryFleets& history_fleets, int machine)
                 cluster.get_host_directory(),
                 catalogue,
                 {.check_interval = history_check_interval},
-                std::bind_front(&Cluster::is_fleet_known, &cluster)},
+                std::bind_front(&Cluster::find_fleet_id, &cluster)},
                swarm,
                storage.get_segment_store(),
                storage.get_source_store(),

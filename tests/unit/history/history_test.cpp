@@ -448,6 +448,16 @@ std::int64_t read_setting(const char* name, std::int64_t default_value) {
   return value != nullptr ? std::stoll(value) : default_value;
 }
 
+/// In each of these histories, a host has another fleet's purge before it has read or applied its own fleet's id.
+TEST(MovedDiskHistoryTest, AnotherFleetsPurgeDestroysNoCopy) {
+  set_log_level("off");
+  for (const std::int64_t seed : {424'666, 429'209}) {
+    History history(seed);
+    history.run();
+    EXPECT_THAT(history.oracle.violations, testing::IsEmpty()) << "seed " << seed;
+  }
+}
+
 constexpr int shard_count = 4;
 
 /// The parameter selects every fourth seed.

@@ -107,7 +107,8 @@ LibraryFleet::Host::Host(LibraryFleet& fleet, int number)
           loop.spawn(store.remove_film(film));
         }
       })),
-      manager({{loop, *rpc, hosts, fleet.catalogue, fleet.options, [&fleet] { return fleet.is_fleet_known; }},
+      manager({{loop, *rpc, hosts, fleet.catalogue, fleet.options,
+                [&fleet] { return fleet.is_fleet_known ? std::optional<std::string>("fleet") : std::nullopt; }},
                swarm,
                store,
                sources,

@@ -282,6 +282,20 @@ TEST_F(TrashTest, PurgeWaitsUntilTheHostKnowsThatItsDiskHasNotBeenMoved) {
   EXPECT_THAT(count_copies(film), Pair(0, 0));
 }
 
+TEST_F(TrashTest, TrashDoesNotExpireUntilTheHostKnowsThatItsDiskHasNotBeenMoved) {
+  trash_retention = 10min;
+  start_hosts(1);
+  const FilmId film = keep_film();
+  is_fleet_known = false;
+  restart_host(0, [&] { remove_film(film); });
+
+  time.advance(2 * trash_retention);
+  EXPECT_THAT(count_copies(film), Pair(1, 1));
+  is_fleet_known = true;
+  time.advance(1min);
+  EXPECT_THAT(count_copies(film), Pair(0, 0));
+}
+
 TEST_F(TrashTest, CopyOfAnEarlierReleaseGetsItsSourceIdAndItsManifest) {
   const FilmId film = make_torrent(film_size, {1000});
   torrents.at(film).bytes_per_second = 0;
