@@ -4,6 +4,7 @@ interface Operation {
   /** The start of the segment or the range that it concerns. */
   startS: number;
   action: Bytes | ((buffer: SourceBuffer) => void);
+  isTruncation: boolean;
 }
 
 /** A browser refuses an append as a whole, so a large one may never fit its quota. */
@@ -20,6 +21,8 @@ export class TrackBuffer {
   readonly #onError: (error: unknown) => void;
   #type: string;
   #queue: Operation[] = [];
+  /** The operation that is in progress while the source buffer is updating. */
+  #latestOperation?: Operation;
   #isFull = false;
 
   constructor(mediaSource: MediaSource, type: string, onIdle: () => void, onError: (error: unknown) => void) {
@@ -47,8 +50,13 @@ export class TrackBuffer {
     );
   }
 
+  /** Returns false while a truncation of `positionS` is pending, because `buffered` still has the old ranges. */
   hasGapAt(positionS: number): boolean {
-    const { buffered } = this.#buffer;
+    const { buffered, updating } = this.#buffer;
+    const pendingOperations = updating ? [this.#latestOperation, ...this.#queue] : this.#queue;
+    if (pendingOperations.some((operation) => operation?.isTruncation && operation.startS <= positionS)) {
+      return false;
+    }
     return buffered.length > 0 && positionS < buffered.start(buffered.length - 1) && !this.contains(positionS);
   }
 
@@ -85,14 +93,15 @@ export class TrackBuffer {
   /** Drops an incomplete segment's remaining bytes, and the frames from `startS` on, also those in the queue. */
   truncate(startS: number): void {
     this.#queue = this.#queue.filter((operation) => operation.startS < startS);
-    this.#enqueue(startS, (buffer) => {
+    const removeFrames = (buffer: SourceBuffer): void => {
       if (this.#mediaSource.readyState === "open") {
         buffer.abort();
       }
       if (buffer.buffered.length > 0 && startS < this.#mediaSource.duration) {
         buffer.remove(startS, Infinity);
       }
-    });
+    };
+    this.#enqueue(startS, removeFrames, { isTruncation: true });
   }
 
   runQueue(): void {
@@ -113,14 +122,14 @@ export class TrackBuffer {
     }
   }
 
-  #enqueue(startS: number, action: Operation["action"]): void {
-    this.#queue.push({ startS, action });
+  #enqueue(startS: number, action: Operation["action"], { isTruncation = false } = {}): void {
+    this.#queue.push({ startS, action, isTruncation });
     this.runQueue();
   }
 
   /** Consecutive chunks are appended together, because each append costs a task of the event loop. */
   #runOperation(): void {
-    const [{ action }] = this.#queue;
+    const { action } = (this.#latestOperation = this.#queue[0]);
     const chunks: Bytes[] = [];
     if (typeof action === "function") {
       action(this.#buffer);

@@ -38,3 +38,52 @@ test("a truncation does not wait for the segments that it removes", () => {
   buffer.truncate(3);
   assert.deepEqual([browser.appendedSize, browser.removedFromS, buffer.isIdle], [3e6, 3, true]);
 });
+
+/** Returns a buffer that has `ranges`, and whose append at their end stays in progress until `finishUpdate` is called. */
+function createUpdatingBuffer(ranges) {
+  const createTimeRanges = (bounds) => ({
+    length: bounds.length,
+    start: (index) => bounds[index][0],
+    end: (index) => bounds[index][1],
+  });
+  const sourceBuffer = Object.assign(new EventTarget(), {
+    buffered: createTimeRanges(ranges),
+    abort: () => undefined,
+    remove: () => (sourceBuffer.updating = true),
+    appendBuffer: () => (sourceBuffer.updating = true),
+  });
+  const mediaSource = { readyState: "open", duration: 120, addSourceBuffer: () => sourceBuffer };
+  const buffer = new TrackBuffer(mediaSource, "video/mp4", () => undefined, assert.fail);
+  buffer.append(ranges.at(-1)[1], new Uint8Array(1));
+  const finishUpdate = (updatedRanges) => {
+    Object.assign(sourceBuffer, { updating: false, buffered: createTimeRanges(updatedRanges) });
+    sourceBuffer.dispatchEvent(new Event("updateend"));
+  };
+  return { buffer, finishUpdate };
+}
+
+test("a range that a pending truncation removes does not end a gap", () => {
+  const { buffer, finishUpdate } = createUpdatingBuffer([[84, 90]]);
+  buffer.truncate(0);
+  buffer.append(50, new Uint8Array(1));
+  assert.equal(buffer.hasGapAt(52), false, "the removal is queued");
+  finishUpdate([[84, 92]]);
+  assert.equal(buffer.hasGapAt(52), false, "the removal is in progress");
+});
+
+test("a gap is reported during the append that follows a truncation", () => {
+  const { buffer, finishUpdate } = createUpdatingBuffer([[84, 90]]);
+  buffer.truncate(0);
+  buffer.append(50, new Uint8Array(1));
+  finishUpdate([[84, 92]]);
+  finishUpdate([]);
+  buffer.append(54, new Uint8Array(1));
+  finishUpdate([[53, 54]]);
+  assert.equal(buffer.hasGapAt(52), true);
+});
+
+test("a gap before the start of a pending truncation is reported", () => {
+  const { buffer } = createUpdatingBuffer([[53, 60]]);
+  buffer.truncate(56);
+  assert.equal(buffer.hasGapAt(52), true);
+});
