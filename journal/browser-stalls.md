@@ -84,3 +84,19 @@ until the new run has its first segment. `lacksSourceFrames` then took the old r
 whose truncation is queued or in progress. It still reports an earlier gap, because WebKitGTK never completes the append that leaves one.
 
 A unit test reproduces the wrong result. The restart was not reproduced in a browser, so the link between the two rests on reading the code.
+
+## The previous frame after a long pause in Chromium
+
+`test_seeks_and_switches_show_the_right_picture_sound_and_subtitles` failed once: Chromium presented frame 842 at a pause at 35.054 s, and frame 841 when it resumed.
+It can pause with a frame that is ahead of `currentTime`. After a long pause it resumes with the frame at `currentTime`, without `seeking`, presumably because it has suspended
+its idle pipeline. The scenario pauses until 10 s are buffered, which takes long with a starved encoder. The length of the failed run's pause was not recorded.
+
+| Page | Pause | Steps back |
+|---|---|---|
+| A media source without the player | Up to 0.3 s | 0 of 636 |
+| The same, paused with a frame ahead of `currentTime` | 3 s | 0 of 3 |
+| The same | 25 s | 3 of 3 |
+| The scenario, paused with such a frame | 25 s | 2 of 2 |
+
+The player has no part in it. The scenario now waits for a second of playback after the pause, and requires ascending frames from there through the switch. The earlier frames
+are still compared with their timestamps. With the pause of 25 s, it then passed 2 of 2 times.

@@ -13,6 +13,8 @@ export async function playSeekAndSwitch(driver) {
   await driver.seekAndPlay(7);
   await driver.seekAndPlay(3);
   await driver.fillBuffer(10);
+  // After a long pause, Chromium resumes with the frame at `currentTime`, which can precede the one that it has shown.
+  await driver.waitForPlayback(await driver.getPositionS());
   await driver.selectMenuItem("Quality", "360p");
   const frames = await driver.waitForHeight(360);
   const framePairs = frames.slice(1).map((frame, index) => [frames[index], frame]);
