@@ -127,6 +127,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [The independent audit](independent-review.md)
 - [What the audit could not see](audit-coverage.md)
 - [The audit of links, members, backups and sites](audit-of-links-and-members.md)
+- [The audit of disks, streams and removals](audit-of-disks-and-streams.md)
 - [Sanitizers and fuzzing](sanitizers-and-fuzzing.md)
 - [Checking a release beyond CI](release-checks.md)
 - [What the bug fixes cost together](cost-of-fixes.md)
