@@ -91,7 +91,7 @@ returns the endpoint that has passed. No test reproduces the race.
 ## Runs on one machine
 
 With 99 hosts the simulator's relay needs more than 20,000 descriptors, so `bench/site_faults.py` splits each run into parts on loopback addresses.
-[The figures](../docs/sites.md#measurements) of the outages and the doubling are from 4fdf6b51, and the others from a545056e. The earlier builds 5a4ac878 and ec7f8269 had a cold p99 of 1.63 s with slow hosts (239 waits, 23 violations),
+[The figures](../docs/sites.md#measurements) are from 9c36779a. With 4fdf6b51 and a545056e, the cold p99 was 0.79 s with slow hosts, 0.76 s in a restart, 0.90 s in a doubling and 0.75 s in a halving; the p99 of all waits was 2.23 s after a site's loss and 0.58 s after its return, where it is now 1.07 s. Those runs had other seeds, and the difference was not examined. The earlier builds 5a4ac878 and ec7f8269 had a cold p99 of 1.63 s with slow hosts (239 waits, 23 violations),
 1.53 s in a restart (311) and 2.22 s in a doubling (265). Since then first fragments are streamed, the simulator's films are really kept, the cost model has changed and the proxy needs less CPU time, and none of that was measured apart.
 In a restart of 30 hosts on a busy machine, the slowest waits were starts of workers, which a scaled run makes on demand: 0.5 to 1.3 s there, and 0.2 s on an idle machine.
 
@@ -136,7 +136,7 @@ The logs do not show step 2 directly; a test in virtual time shows each of 1 and
 | **Hold the calls of the library, the owner and the jobs until the list is read** (`GatedRpc`) | They wait 0.1 s, or 1.1 s on an overloaded machine. A host with a snapshot holds nothing |
 | **Reload the torrent of a source that has only a magnet link** | Needed as well: a partition gives the same fallback |
 
-Both resets of the backoff stay. Each has a test that fails without it.
+With both changes, none of 99 new hosts joined a swarm in one run, nor any of 33 in another. Both resets of the backoff stay. Each has a test that fails without it.
 
 ### Moves after a site's return
 
@@ -157,10 +157,17 @@ Each host registers again at once, but in between the others had dropped it.
 Two outages of 33 hosts on a saturated machine both had such revocations, and hosts were still dropped: registering again took seconds, and one host that recorded a loss in the roster made all others follow.
 So the return of a silent site now postpones removals too, and the roster does not override a postponement.
 
+Six outages of 99 hosts then had no violation. But etcd logged no failed revocation in any of them, as it had in those two, so they may not have had the fault. Only the tests in virtual time show that the last change works.
+
 ### Stock players
 
 On 1,000 hosts, 495 waits took over 4 s, and most of them 10 to 11 s, in the first 15 s of the outage. Of 24 that were sampled, 23 were in `source`. A stock player sends its request to its silent host and waits for its own timeout, which is 10 s in the simulator;
 no other host knows of that request. Three hosts and one viewer show the same 10.3 s. If the link has a lower variant, the player takes the silence for a slow link, and asks the next host for an unsaved transcode.
+
+### Unserved waits in `short-loss`
+
+That workload kills 25 of 250 hosts without labels, and the swarms of its 619 kept films are dead. All three holders are among the 25 for 0.55 films a run, so about 42% of the runs lose a film. That would explain two to four unserved waits,
+but it is a calculation: the run was not repeated.
 
 ### Halving
 
