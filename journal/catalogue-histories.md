@@ -56,6 +56,8 @@ A later run of seeds 400,000 to 435,499 on commit 2170dee1, which ended there fo
 | 424666 | Host 1 moves to another fleet, whose operator purges the film, and moves back. Host 0 loses its catalogue files and cannot read etcd | Host 0 takes its peer's fleet id and entries, and joins them into its manifest. Its trash could expire before it had read the id, so the copy went after the retention period. Nothing expires until then |
 | 429209 | A host crashes during a purge, moves to another fleet, and loses its catalogue files | Once it has read the new id, its manifest still has the old fleet's `purged`, because the catalogue has no entry yet whose id would import it. The manifest is now imported by the fleet's id |
 
+With both fixes, seeds 400,000 to 499,999 pass. They had occurred twice in 35,500, so rarer ones may remain.
+
 ## Removing a safeguard
 
 Each row is one change to the source. The count is the number of histories up to the first failure, with every fourth seed from 200,000.

@@ -38,7 +38,7 @@ Dropping the jobs that no wait needs would have shrunk the digests by half, but 
 
 ## Runs
 
-One run a row, in order. Waits are p50 / p99 in seconds; `docs/scaling.md` has the latest of each size.
+One run a row, in order. Waits are p50 / p99 in seconds; [later runs](where-time-goes.md) reach 3,000 hosts.
 
 | Hosts | Cold | Opens | Violations | What it found |
 |---|---|---|---|---|
