@@ -46,7 +46,12 @@ Fields decode_fields(std::string_view text, std::size_t prefix_size) {
         error != std::errc() || end != digits.end()) {
       throw Error(ErrorCode::bad_request, fmt::format("the timestamp '{:.100}' is no integer", digits));
     }
-    fields.emplace_hint(fields.end(), key.substr(prefix_size), Register<std::string>{written_at, std::string(line)});
+    Register<std::string> field{written_at, std::string(line)};
+    if (const std::string name(key.substr(prefix_size)); fields.empty() || fields.rbegin()->first < name) {
+      fields.emplace_hint(fields.end(), name, std::move(field));
+    } else {
+      join_maps(fields, {{name, field}});
+    }
   }
   return fields;
 }

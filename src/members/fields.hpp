@@ -21,7 +21,7 @@ std::string get_shard_placement_key(int shard);
 /// Returns one line for each field, in the order of the keys. Equal fields give equal texts.
 std::string encode_fields(const Fields& fields);
 /// Throws ErrorCode::bad_request for a line that encode_fields() cannot have written.
-/// It removes the first `prefix_size` bytes of each key.
+/// It joins the lines of one key, and removes the first `prefix_size` bytes of each key.
 Fields decode_fields(std::string_view text, std::size_t prefix_size = 0);
 /// Returns the lines of `text`, a result of encode_fields(), whose keys begin with `prefix`.
 std::string_view select_lines(std::string_view text, std::string_view prefix);

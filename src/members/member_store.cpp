@@ -19,6 +19,8 @@ constexpr std::size_t max_checked_key_count = 8;
 /// A host that has refused a call is suspected only once it has refused a probe too.
 constexpr Duration suspicion_timeout = 300ms;
 constexpr Duration suspicion_poll_interval = 20ms;
+/// An import refuses a timestamp that is further ahead, so that later writes can always be raised above it.
+constexpr std::chrono::milliseconds max_clock_offset = std::chrono::years(100);
 constexpr Duration drain_retry_interval = 200ms;
 /// For this long after its start, a host assumes that the hosts which have stopped are only slow to start again.
 constexpr Duration fleet_start_duration = 5min;
@@ -74,7 +76,8 @@ Task<Fields> MemberStore::read_record(const std::string& record) {
   return read_fields(query);
 }
 
-Task<> MemberStore::write_record(std::string record, std::map<std::string, Json> values, Timestamp written_at) {
+Task<> MemberStore::write_record(std::string record, std::map<std::string, Json> values, Timestamp written_at,
+                                 std::optional<std::stop_token> client_disconnected) {
   const auto make_update = [&](Timestamp timestamp) {
     Fields fields;
     for (const auto& [name, value] : values) {
@@ -83,8 +86,11 @@ Task<> MemberStore::write_record(std::string record, std::map<std::string, Json>
     return WithPayload<FieldUpdate>{{get_member_shard(record)}, Bytes(encode_fields(fields))};
   };
   const Timestamp latest = co_await replicate_update(make_update(written_at));
-  // A field from the future was written by a host whose clock is ahead, and would hide this later write.
-  if (written_at != earliest_timestamp && latest > clock_.make_timestamp()) {
+  const Timestamp now = clock_.make_timestamp();
+  const bool is_awaited = client_disconnected && !client_disconnected->stop_requested();
+  // The age of an event that is itself dated in the future is unknown.
+  const bool is_hidden_by_clock_offset = written_at <= now && latest - now > now - written_at;
+  if (written_at != earliest_timestamp && latest > written_at && (is_awaited || is_hidden_by_clock_offset)) {
     co_await replicate_update(make_update(latest + 1));
   }
 }
@@ -95,12 +101,19 @@ Task<std::string> MemberStore::export_shard(int shard) {
   co_return co_await run_blocking(loop_, [&fields] { return encode_fields(fields); });
 }
 
-Task<> MemberStore::import_fields(std::string text) {
-  const std::map<int, Bytes> texts = co_await run_blocking(loop_, [&text] {
+Task<> MemberStore::import_fields(std::string text,
+                                  std::function<bool(std::string_view key, const Json& value)> is_valid) {
+  const Timestamp max_timestamp = clock_.make_timestamp() + max_clock_offset.count();
+  const std::map<int, Bytes> texts = co_await run_blocking(loop_, [&] {
     std::map<int, Fields> shards;
     for (auto& [key, field] : decode_fields(text)) {
-      if (!Json::accept(field.value)) {
-        throw Error(ErrorCode::bad_request, fmt::format("the value of '{:.100}' is no JSON text", key));
+      if (!Json::accept(field.value) || !is_valid(key, Json::parse(field.value))) {
+        throw Error(ErrorCode::bad_request,
+                    fmt::format("the value of '{:.100}' is no JSON text of that field's type", key));
+      }
+      if (field.written_at < 0 || field.written_at > max_timestamp) {
+        throw Error(ErrorCode::bad_request, fmt::format("the timestamp {} of '{:.100}' is no Unix time in milliseconds",
+                                                        field.written_at, key));
       }
       shards[get_member_shard(key)].emplace(key, std::move(field));
     }

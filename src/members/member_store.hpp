@@ -19,12 +19,18 @@ class MemberStore {
   Task<Fields> read_record(const std::string& record);
   /// Sets fields by name, and returns once two hosts have synced them, in two sites if there are two. Throws
   /// ErrorCode::no_quorum otherwise, after which the write may still take effect.
-  Task<> write_record(std::string record, std::map<std::string, Json> values, Timestamp written_at);
+  ///
+  /// `written_at` dates the event. Pass `client_disconnected` if a client waits for the write: while it is connected,
+  /// the write supersedes all that were confirmed before, whatever their clocks. Any other write supersedes a later
+  /// timestamp only if that is further in the future than the event is in the past.
+  Task<> write_record(std::string record, std::map<std::string, Json> values, Timestamp written_at,
+                      std::optional<std::stop_token> client_disconnected = {});
   Timestamp make_timestamp() { return clock_.make_timestamp(); }
 
   /// For backups. The first returns a result of encode_fields(), and the second joins any number of those.
   Task<std::string> export_shard(int shard);
-  Task<> import_fields(std::string text);
+  /// Throws ErrorCode::bad_request, and imports nothing, unless `is_valid` accepts every key with its value.
+  Task<> import_fields(std::string text, std::function<bool(std::string_view key, const Json& value)> is_valid);
 
   /// For a draining host: returns the number of its shards that other hosts still need from it.
   Task<std::int64_t> count_shards_awaiting_copies() { return repair_.hand_over_shards(); }

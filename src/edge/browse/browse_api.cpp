@@ -169,7 +169,8 @@ Task<HttpResponse> BrowseApi::set_film_progress(const ApiRequest& request) {
                                                  request.disconnected);
   const bool is_fallback = body.contains("only_if_absent") && body.get_boolean("only_if_absent");
   co_await members_.write_record(member.value, parse_progress(body, *film),
-                                 is_fallback ? MemberStore::earliest_timestamp : members_.make_timestamp());
+                                 is_fallback ? MemberStore::earliest_timestamp : members_.make_timestamp(),
+                                 request.disconnected);
   co_return co_await get_film_progress(request);
 }
 

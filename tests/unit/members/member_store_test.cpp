@@ -16,6 +16,8 @@ using testing::SizeIs;
 /// Longer than the delay before a shard gets its file.
 constexpr Duration write_back_time = 75s;
 
+bool accept_field(std::string_view /*key*/, const Json& /*value*/) { return true; }
+
 class MemberStoreTest : public testing::Test, public TestFleet {
  public:
   ~MemberStoreTest() override {
@@ -307,16 +309,53 @@ TEST_F(MemberStoreTest, AWriteFromAClockThatIsAheadHidesNoLaterOne) {
   EXPECT_EQ(read(2, "ada"), "2");
 }
 
+TEST_F(MemberStoreTest, OnlyAWriteWhoseClientWaitsSupersedesASlightlyLaterTimestamp) {
+  grow_to(3);
+  const Timestamp now = stores.at(0).make_timestamp();
+  const auto write_for_client = [&](int value, const std::stop_source& client) {
+    run_task(1, stores.at(1).write_record("ada", {{"field", value}}, now - 50, client.get_token()));
+  };
+  write(0, "ada", 1, now);
+  const std::stop_source disconnected_client;
+  disconnected_client.request_stop();
+  write_for_client(2, disconnected_client);
+  EXPECT_EQ(read(2, "ada"), "1");
+  write_for_client(3, std::stop_source());
+  EXPECT_EQ(read(2, "ada"), "3");
+}
+
+TEST_F(MemberStoreTest, ADelayedWriteIsNotRaisedAboveALaterEventAtAClockThatIsAhead) {
+  grow_to(3);
+  const Timestamp now = stores.at(0).make_timestamp();
+  write(0, "ada", 1, now + 600'000);
+  write(1, "ada", 2, now - 3'600'000);
+  write(1, "ada", 3, now + 500'000);
+  EXPECT_EQ(read(2, "ada"), "1");
+}
+
+TEST_F(MemberStoreTest, AnImportJoinsTheLinesOfOneKeyAndRefusesImpossibleTimestamps) {
+  grow_to(1);
+  const auto import_text = [this](const std::string& text) {
+    run_task(0, stores.at(0).import_fields(text, accept_field));
+  };
+  import_text("ada/field\t5\t1\nbob/field\t7\t4\nada/field\t6\t2\nbob/field\t6\t3\n");
+  EXPECT_EQ(read(0, "ada"), "2");
+  EXPECT_EQ(read(0, "bob"), "4");
+  EXPECT_THROW(import_text("ada/field\t9\t5\nbob/field\t9223372036854775807\t5\n"), Error);
+  EXPECT_THROW(import_text("bob/field\t-1\t5\n"), Error);
+  EXPECT_EQ(read(0, "ada"), "2");
+}
+
 TEST_F(MemberStoreTest, AnImportOfAnOldExportUndoesNothing) {
   grow_to(3);
   write(0, "ada", 1);
   const std::string exported = run_task(1, stores.at(1).export_shard(get_member_shard("ada")));
   write(0, "ada", 2);
-  run_task(2, stores.at(2).import_fields(exported + "bob/field\t5\t7\n"));
+  run_task(2, stores.at(2).import_fields(exported + "bob/field\t5\t7\n", accept_field));
   EXPECT_EQ(read(0, "ada"), "2");
   EXPECT_EQ(read(0, "bob"), "7");
-  EXPECT_THROW(run_task(2, stores.at(2).import_fields("bob/field\t6\tnot json\n")), Error);
-  EXPECT_THROW(run_task(2, stores.at(2).import_fields("bob/field\tsoon\t1\n")), Error);
+  EXPECT_THROW(run_task(2, stores.at(2).import_fields("bob/field\t6\tnot json\n", accept_field)), Error);
+  EXPECT_THROW(run_task(2, stores.at(2).import_fields("bob/field\tsoon\t1\n", accept_field)), Error);
 }
 
 TEST_F(MemberStoreTest, RandomRestartsAndLostDisksLoseNoConfirmedWrite) {
