@@ -203,6 +203,12 @@ void SavedSegments::invalidate_listings() {
   }
 }
 
+bool SavedSegments::is_watched(const RenditionId& rendition, SegmentIndex index) const {
+  const auto track = tracks_.find(rendition);
+  return track != tracks_.end() && std::ranges::any_of(std::views::keys(track->second.protections),
+                                                       [index](SegmentRange block) { return block.contains(index); });
+}
+
 void SavedSegments::protect_positions(const RenditionId& rendition, const SegmentSet& positions) {
   std::set<SegmentRange> blocks;
   for (const SegmentRange position : positions) {

@@ -71,6 +71,8 @@ class SavedSegments {
 
   /// Returns whether the latest protect_positions() of a video rendition had a position.
   bool has_positions(const RenditionId& rendition) const { return !tracks_.at(rendition).protections.empty(); }
+  /// Returns whether one of those positions is near `index`, or before it by less than the run-ahead.
+  bool is_watched(const RenditionId& rendition, SegmentIndex index) const;
   /// Spares the segments from `positions` of a video rendition up to the run-ahead from eviction, and no others.
   void protect_positions(const RenditionId& rendition, const SegmentSet& positions);
 

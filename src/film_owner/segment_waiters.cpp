@@ -81,11 +81,14 @@ void SegmentWaiters::omit_unplanned_companion(const SegmentKey& key) const {
     saved_.record_omitted(key);
     return;
   }
+  // A viewer of `source` needs no encoder, so it must not wait for another's run, which may be slow or refused.
+  const bool may_wait_for_run = !film_.is_source_unplanned() || !saved_.is_watched(source_rendition, key.index);
   bool has_only_video = false;
   for (const RenditionId& rendition : saved_.list_producing_renditions(key.track.rendition)) {
     const PlacedRun* placed = runs_.find_approaching_run(rendition, key.index);
     if (rendition == key.track.rendition || saved_.get_finished(rendition).contains(key.index) ||
-        (placed != nullptr && find_priority(placed->run.demands, key.index, film_.get_encoding_horizon()))) {
+        (may_wait_for_run && placed != nullptr &&
+         find_priority(placed->run.demands, key.index, film_.get_encoding_horizon()))) {
       return;
     }
     // A viewer who has switched from `source` may still need the other tracks of what it has buffered.

@@ -214,6 +214,28 @@ TEST_F(SourceRenditionTest, FailureOfAnAudioJobRefusesNoSegmentThatTheVideoJobsM
   EXPECT_EQ(cluster.run_task(0, client.wait_for_segment(key, no_deadline, {})), make_test_bytes(key));
 }
 
+TEST_F(SourceRenditionTest, AudioOfAKeptFilmDoesNotWaitForAnotherViewersRefusedTranscode) {
+  is_library_complete = true;
+  encoders.decoding_costs[FilmId("film")] = 2;
+  start_hosts(1);
+  Catalogue& catalogue = cluster.get_host(0).catalogue;
+  FilmRecord record = *catalogue.find_film(FilmId("film"));
+  record.was_kept = true;
+  cluster.run_task(0, catalogue.update_film(record, {}));
+  open_viewing(0, 0, "1080p");
+  advance_time(5s);
+  const ModelViewer& refused = open_viewing(0, 3000, "1080p");
+  // An edge gets the video of a kept film from its holder, so the owner sees only the playhead.
+  OwnerClient& client = get_host(0).coordination.get_owner_client();
+  client.set_playhead(
+      FilmId("film"), ViewerKey("source"),
+      {{.generation = first_generation, .position_s = 3000, .rendition = source_rendition}, get_host(0).loop.now()});
+  advance_time(2s);
+  ASSERT_THAT(refused.refusals, Contains(has_error_code(ErrorCode::over_capacity)));
+  const SegmentKey key = make_key("audio-0", 1500);
+  EXPECT_EQ(cluster.run_task(0, client.wait_for_segment(key, no_deadline, {})), make_test_bytes(key));
+}
+
 TEST_F(SourceRenditionTest, SeekPointQueryFindsSavedSegmentsAndSteersNothing) {
   start_hosts(3);
   save_segments(make_segment_range(496, 520));
