@@ -86,9 +86,9 @@ struct Edge::Parts {
          bind_front(&get_viewing_fonts, std::ref(film_context), std::cref(viewing_api))},
         {"GET", viewing + "/film.m3u", anonymous, with_move(&MediaApi::get_link_file)},
         {"GET", viewing + "/seek-point", anonymous, bind_front(&ViewingApi::find_seek_point, &viewing_api)},
-        {"PUT", viewing + "/playhead", anonymous, bind_front(&ViewingApi::accept_statement, &viewing_api)},
+        {"PUT", viewing + "/playhead", anonymous, bind_front(&Parts::accept_statement, this)},
         {"GET", viewing + "/status", anonymous, with_upgrade(&MediaApi::explain_wait)},
-        {"DELETE", viewing, anonymous, bind_front(&Parts::delete_viewing, this)},
+        {"DELETE", viewing, anonymous, bind_front(&AccessApi::delete_viewing, &access_api)},
         {"POST", "/v1/viewings", viewer, bind_front(&FileApi::open_viewing, &file_api)},
         {"GET", "/v1/viewings", admin, bind_front(&HealthApi::list_viewings, &health_api)},
         {"POST", "/v1/revocations", admin,
@@ -143,10 +143,9 @@ struct Edge::Parts {
     return routes;
   }
 
-  /// The viewing's clock stops now, and not at the recorder's next scan.
-  Task<HttpResponse> delete_viewing(const ApiRequest& request) {
-    const HttpResponse response = co_await access_api.delete_viewing(request);
-    progress.read_statements();
+  Task<HttpResponse> accept_statement(const ApiRequest& request) {
+    const HttpResponse response = co_await viewing_api.accept_statement(request, progress.date_event());
+    progress.record_statement(request.viewing.value());
     co_return response;
   }
 

@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 from contextlib import closing
 from pathlib import Path
 from urllib.parse import urljoin
@@ -10,8 +11,9 @@ from xml.etree import ElementTree
 import pytest
 from stock_players import Mpv, Vlc
 
-from harness import make_sample_film, run_command, send_request, wait_until
+from harness import make_sample_film, make_synthetic_film, run_command, send_request, wait_until
 from harness.browser import X264_CONFIG, run_scenario
+from harness.http import open_unread_response
 from harness.releases import seed_release
 
 STREMIO_CLIENT = Path(__file__).parents[2] / "web/tests/stremio_client.js"
@@ -144,6 +146,27 @@ def test_film_stopped_in_mpv_resumes_at_another_host_after_a_crash(
     token = other.make_token("viewer", "--member", member)
     resumed_at_s = run_scenario("sofa.readFirstPosition", other, film_id, viewer_token=token)
     assert resumed_at_s == pytest.approx(stopped_at_s, abs=10)
+
+
+def test_closing_a_paused_link_keeps_a_later_position(host, environment, call_as_member):
+    film = make_synthetic_film(environment.directory / "film.mkv", duration_s=600, size_bytes=150_000_000)
+    film_id = host.add_film(environment.start_swarm(film.path, throughput_ratio=1000).torrent_path)
+    path = f"/v1/me/films/{film_id}"
+    url = call_as_member(host, "POST", "/v1/me/devices")["url"]
+    file_url = send_request("GET", f"{url}play/{film_id}/original", allow_redirects=False).headers["Location"]
+    with closing(open_unread_response(file_url, "Kodi/20.1")) as response:
+        response.read(5_000_000)
+        wait_until(
+            lambda: response.read(100_000) and call_as_member(host, "GET", path)["position_s"], "the link's position"
+        )
+        # The host goes on sending until the sockets' buffers are full.
+        positions_s = []
+        while len(positions_s) < 3 or len(set(positions_s[-3:])) > 1:
+            time.sleep(2)
+            positions_s.append(call_as_member(host, "GET", path)["position_s"])
+        call_as_member(host, "PUT", path, json={"position_s": 501})
+    time.sleep(3)
+    assert call_as_member(host, "GET", path)["position_s"] == 501
 
 
 @pytest.mark.xfail(reason="mpv sends no request for a seek within its cache", raises=AssertionError, strict=True)

@@ -33,6 +33,13 @@ bool is_permitted(const std::function<void()>& require_access) {
   }
 }
 
+/// The client may have repeated the request at another host, and sent later ones that it would undo.
+void refuse_abandoned_write(const ApiRequest& request) {
+  if (request.http.method != "GET" && request.disconnected.stop_requested()) {
+    throw Error(ErrorCode::cancelled, "the client disconnected before its command began");
+  }
+}
+
 Error make_closure_error(const std::string& message, std::string_view reason) {
   return {ErrorCode::viewing_closed, message, {{"reason", reason}}};
 }
@@ -83,10 +90,7 @@ Task<HttpResponse> AccessControl::authorize_and_handle(Role role, const Handler&
   // A device's removal of itself must not be answered with the refusal that it causes.
   if (claims.role == Role::admin || request.http.method == "DELETE") {
     require_access();
-    if (request.http.method != "GET" && request.disconnected.stop_requested()) {
-      // Its client may have repeated it at another host, and sent later commands that it would undo.
-      throw Error(ErrorCode::cancelled, "the client disconnected before its command began");
-    }
+    refuse_abandoned_write(request);
     co_return co_await handler(request);
   }
   require_access();
@@ -206,6 +210,7 @@ Task<HttpResponse> AccessControl::handle_viewing_request(const Handler& handler,
 Task<HttpResponse> AccessControl::handle_while_permitted(AccessCheck require_access, const Handler& handler,
                                                          ApiRequest& request) {
   require_access();
+  refuse_abandoned_write(request);
   // The link to the connection's token must outlive a streamed body, which may keep `request.disconnected`.
   const std::stop_source stop;
   const auto stop_request = [stop] { stop.request_stop(); };

@@ -156,6 +156,7 @@ Task<HttpResponse> BrowseApi::get_film_progress(const ApiRequest& request) {
 
 Task<HttpResponse> BrowseApi::set_film_progress(const ApiRequest& request) {
   require_member_name(request.claims);
+  const Timestamp received_at = members_.make_timestamp();
   const AccountId member = identify_member(request.claims, "");
   const auto counter = write_counters_.find(member).value_or(std::make_shared<RateCounter>());
   write_counters_.insert(member, counter, 1);
@@ -169,8 +170,7 @@ Task<HttpResponse> BrowseApi::set_film_progress(const ApiRequest& request) {
                                                  request.disconnected);
   const bool is_fallback = body.contains("only_if_absent") && body.get_boolean("only_if_absent");
   co_await members_.write_record(member.value, parse_progress(body, *film),
-                                 is_fallback ? MemberStore::earliest_timestamp : members_.make_timestamp(),
-                                 request.disconnected);
+                                 is_fallback ? MemberStore::earliest_timestamp : received_at, request.disconnected);
   co_return co_await get_film_progress(request);
 }
 

@@ -44,6 +44,8 @@ Task<LinkSteering::Outcome> LinkSteering::steer_request(SegmentRequest request, 
       !facts.is_saved && film && film->get_track_profile() != request.key.track.profile) {
     throw make_profile_change_error();
   }
+  facts.is_abandoned = request.disconnected.stop_requested();
+  facts.received_at = progress_.date_event();
   if (homes_.is_local_home(request.id)) {
     co_return co_await steer_locally(std::move(request), facts);
   }
@@ -92,8 +94,8 @@ Task<LinkSteering::Outcome> LinkSteering::steer_locally(SegmentRequest request, 
                 {{playing_rendition_detail, link->policy.get_video()}});
   }
   count_playback(link->policy.take_report());
-  if (!facts.is_preview) {
-    progress_.record_link_request(request.id, info, rendition, request.key.index);
+  if (!facts.is_preview && !facts.is_abandoned) {
+    progress_.record_link_request(request.id, info, rendition, request.key.index, facts.received_at);
   }
   if (decision.statement) {
     infer_statement(viewings_, loop_, request.id, *decision.statement);

@@ -13,8 +13,12 @@ struct LinkRequestFacts {
   bool is_saved = false;
   /// See LinkRequest::is_preview.
   bool is_preview = false;
+  /// The player disconnected before the request began, perhaps long ago.
+  bool is_abandoned = false;
+  /// See ProgressRecorder::record_link_read().
+  Timestamp received_at = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LinkRequestFacts, is_saved, is_preview)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LinkRequestFacts, is_saved, is_preview, is_abandoned, received_at)
 
 /// Returns whether LinkSteering has refused a request as a probe, so that a retry on the player's behalf is wrong.
 bool is_probe_refusal(const Error& error);

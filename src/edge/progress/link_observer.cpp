@@ -76,7 +76,8 @@ class LinkObserver::Response {
   void report_sent_range() {
     if (partition_) {
       const double start_s = partition_->find_position_s(std::exchange(reported_offset_, offset_));
-      send_report({.sent_s = std::pair(start_s, partition_->find_position_s(offset_))});
+      send_report({.sent_s = std::pair(start_s, partition_->find_position_s(offset_)),
+                   .sent_at = observer_.recorder_.date_event()});
       next_report_time_ = loop_.now() + report_interval;
     }
   }
@@ -134,7 +135,7 @@ Task<NoMessage> LinkObserver::apply_report(HomeCall call, Report report) {
   }
   if (report.sent_s) {
     newest_responses_.insert(call.id.key, {report.response_number, requested_at, loop_.now()}, 1);
-    recorder_.record_link_read(call.id, report.sent_s->first, report.sent_s->second);
+    recorder_.record_link_read(call.id, report.sent_s->first, report.sent_s->second, report.sent_at);
   } else {
     recorder_.record_link_presence(call.id, report.has_disconnected);
   }

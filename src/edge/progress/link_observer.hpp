@@ -31,8 +31,11 @@ class LinkObserver {
     /// The positions that have been sent since the previous report. Without them, the player is only present.
     std::optional<std::pair<double, double>> sent_s;
     bool has_disconnected = false;
+    /// See ProgressRecorder::record_link_read().
+    Timestamp sent_at = 0;
 
-    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Report, response_number, response_age, sent_s, has_disconnected)
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(Report, response_number, response_age, sent_s, has_disconnected,
+                                                sent_at)
   };
   struct NewestResponse {
     std::int64_t number = 0;

@@ -21,18 +21,21 @@ constexpr Duration track_confirmation_time = 15s;
 
 }  // namespace
 
-void LinkPositionEstimator::record_read(double start_s, double end_s, TimePoint now) {
-  const bool is_repetition = has_played() && start_s > position_s_ && start_s >= read_s_ - max_repeated_s;
-  if (!updated_at_ || start_s > read_s_ + contiguity_tolerance_s ||
-      (start_s < read_s_ - contiguity_tolerance_s && !is_repetition)) {
+bool LinkPositionEstimator::record_read(double start_s, double end_s, TimePoint now) {
+  if (!is_continuation(start_s) && departed_ && std::abs(start_s - departed_->read_s_) <= contiguity_tolerance_s) {
+    *this = LinkPositionEstimator(*departed_);
+  }
+  if (!is_continuation(start_s)) {
     // A player that flushes its buffer reads again from where it is, and has played meanwhile.
     const double kept_played_s = updated_at_ && std::abs(start_s - position_s_) <= max_flush_distance_s ? played_s_ : 0;
+    auto departed = departed_ || !has_played() ? departed_ : std::make_shared<const LinkPositionEstimator>(*this);
     *this = {};
+    departed_ = std::move(departed);
     played_s_ = kept_played_s;
     seek_s_ = position_s_ = start_s;
     read_s_ = end_s;
     updated_at_ = now;
-    return;
+    return true;
   }
   const double gap_s = to_seconds(now - *std::exchange(updated_at_, now));
   credit_s_ = (now <= credit_expiry_ ? credit_s_ : 0) + gap_s;
@@ -43,6 +46,7 @@ void LinkPositionEstimator::record_read(double start_s, double end_s, TimePoint 
   credit_s_ -= played_s;
   advance(played_s);
   read_s_ = std::max(read_s_, end_s);
+  return false;
 }
 
 void LinkPositionEstimator::record_presence(TimePoint now) {
@@ -64,12 +68,21 @@ void LinkPositionEstimator::continue_from(double position_s, double read_s) {
 
 bool LinkPositionEstimator::has_played() const { return played_s_ >= min_played_s; }
 
+bool LinkPositionEstimator::is_continuation(double start_s) const {
+  const bool is_repetition = has_played() && start_s > position_s_ && start_s >= read_s_ - max_repeated_s;
+  return updated_at_ && start_s <= read_s_ + contiguity_tolerance_s &&
+         (start_s >= read_s_ - contiguity_tolerance_s || is_repetition);
+}
+
 bool LinkPositionEstimator::has_read(double position_s) const { return read_s_ >= position_s - contiguity_tolerance_s; }
 
 void LinkPositionEstimator::advance(double duration_s) {
   const double advance_s = std::min(duration_s, read_s_ - position_s_);
   position_s_ += advance_s;
   played_s_ += advance_s;
+  if (position_s_ >= seek_s_ + min_played_s) {
+    departed_.reset();
+  }
 }
 
 void LinkTrackDetector::record_request(const Rendition& track, TimePoint now) {

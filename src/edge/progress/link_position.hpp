@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "media/film_info.hpp"
@@ -12,7 +13,8 @@ namespace playhead {
 /// See journal/member-state.md.
 class LinkPositionEstimator {
  public:
-  void record_read(double start_s, double end_s, TimePoint now);
+  /// Returns whether the read is the first, or a seek.
+  bool record_read(double start_s, double end_s, TimePoint now);
   /// Notes that the player is still connected, or was until now.
   void record_presence(TimePoint now);
 
@@ -26,6 +28,7 @@ class LinkPositionEstimator {
 
  private:
   bool has_played() const;
+  bool is_continuation(double start_s) const;
   void advance(double duration_s);
 
   std::optional<TimePoint> updated_at_;
@@ -37,6 +40,8 @@ class LinkPositionEstimator {
   /// The time without reads that may have been playback, until `credit_expiry_`.
   double credit_s_ = 0;
   TimePoint credit_expiry_ = TimePoint::min();
+  /// The state before the latest seeks, which were probes if the player reads on there before it has played here.
+  std::shared_ptr<const LinkPositionEstimator> departed_;
 };
 
 /// Infers the track of one kind that a stock player's user has chosen, from the segments that it requests.

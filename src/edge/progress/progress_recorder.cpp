@@ -28,11 +28,30 @@ ProgressRecorder::ProgressRecorder(EventLoop& loop, const Catalogue& catalogue, 
   loop.supervise("edge.save_progress", [this] { return save_periodically(); });
 }
 
+void ProgressRecorder::record_statement(const ViewingId& id) {
+  const auto viewing = viewings_.find_viewing(id.key);
+  if (!viewing || id.claims.is_link() || !viewing->date.has_played) {
+    return;
+  }
+  Playback& playback = get_playback(id);
+  if (viewing->date.timestamp <= playback.event_at) {
+    return;
+  }
+  const Statement& statement = viewing->playhead.statement;
+  const Generation previous = std::exchange(playback.generation, statement.generation);
+  playback.is_urgent =
+      playback.is_urgent || statement.state != PlaybackState::playing || previous != playback.generation;
+  playback.event_at = viewing->date.timestamp.value();
+  playback.clocked = viewing->playhead;
+  set_position(playback, statement.position_s);
+}
+
 void ProgressRecorder::record_link_request(const ViewingId& id, const FilmInfo& info, const RenditionId& track,
-                                           SegmentIndex index) {
+                                           SegmentIndex index, Timestamp event_at) {
   const Rendition& rendition = info.get_rendition(track);
   if (rendition.kind == RenditionKind::video) {
-    record_link_read(id, info.timeline.get_segment_start_s(index), info.timeline.get_segment_start_s(index + 1));
+    record_link_read(id, info.timeline.get_segment_start_s(index), info.timeline.get_segment_start_s(index + 1),
+                     event_at);
     return;
   }
   Playback& playback = get_playback(id);
@@ -45,9 +64,13 @@ void ProgressRecorder::record_link_request(const ViewingId& id, const FilmInfo& 
   }
 }
 
-void ProgressRecorder::record_link_read(const ViewingId& id, double start_s, double end_s) {
+void ProgressRecorder::record_link_read(const ViewingId& id, double start_s, double end_s, Timestamp event_at) {
   Playback& playback = get_playback(id);
-  playback.estimator.record_read(start_s, end_s, loop_.now());
+  playback.event_at = std::max(playback.event_at, event_at > 0 ? event_at : date_event());
+  const bool has_jumped = playback.estimator.record_read(start_s, end_s, loop_.now());
+  if (has_jumped && !id.claims.member_name.empty() && !std::exchange(playback.is_taking_over, true)) {
+    loop_.spawn(take_over_link(playbacks_.at(id.key)));
+  }
   update_link(playback);
 }
 
@@ -62,8 +85,8 @@ void ProgressRecorder::record_link_presence(const ViewingId& id, bool has_discon
 }
 
 Task<> ProgressRecorder::save_all(Duration timeout) {
-  read_statements();
   const auto all = std::views::values(playbacks_);
+  std::ranges::for_each(all, [this](const auto& playback) { advance_clock(*playback); });
   std::vector unsaved(all.begin(), all.end());
   for (const TimePoint deadline = loop_.now() + timeout; loop_.now() < deadline;) {
     std::erase_if(unsaved, [started_at = deadline - timeout](const auto& playback) {
@@ -78,13 +101,13 @@ Task<> ProgressRecorder::save_all(Duration timeout) {
 }
 
 Task<MemberProgress> ProgressRecorder::read_progress(AccountId member) {
-  read_statements();
   // A write has to wait for disks, so the positions that this host knows are joined instead.
   Fields recent;
   for (const auto& playback : std::views::values(playbacks_)) {
     if (playback->id.claims.member != member || !playback->position_s) {
       continue;
     }
+    advance_clock(*playback);
     if (const auto film = catalogue_.find_film(playback->id.claims.film); film && film->state == FilmState::ready) {
       for (const auto& [name, value] : make_position_fields(*film, *playback->position_s)) {
         recent[name].join({playback->changed_at, dump_json(value)});
@@ -100,31 +123,27 @@ ProgressRecorder::Playback& ProgressRecorder::get_playback(const ViewingId& id) 
   std::shared_ptr<Playback>& playback = playbacks_[id.key];
   if (!playback) {
     playback = std::make_shared<Playback>(id);
-    if (id.claims.is_link() && !id.claims.member_name.empty()) {
-      playback->is_taking_over = true;
-      loop_.spawn(take_over_link(playback));
-    }
   }
   playback->active_at = loop_.now();
   return *playback;
 }
 
 void ProgressRecorder::set_position(Playback& playback, double position_s) {
-  if (std::exchange(playback.position_s, position_s) != position_s) {
-    playback.changed_at = members_.make_timestamp();
+  if (std::exchange(playback.position_s, position_s) != position_s || playback.event_at > playback.changed_at) {
+    playback.changed_at = std::max(playback.event_at, playback.written_at + 1);
     // A token without a name is no member whose record anybody could read again.
     playback.is_saved = playback.id.claims.member_name.empty();
   }
 }
 
-/// A player that reconnects after a restart or a failover reads on from the end of its buffer, which is no seek.
+/// To a host that has missed its reads, a player that reads on from the end of its buffer seems to seek.
 Task<> ProgressRecorder::take_over_link(std::shared_ptr<Playback> playback) {
-  const ScopeExit on_exit([&playback] { playback->is_taking_over = false; });
   // By then the video has been requested too, and the previous home is known to have failed.
   co_await loop_.sleep_for(takeover_delay);
   try {
     const Fields fields = co_await members_.read_record(playback->id.claims.member.value);
-    if (const auto field = fields.find(get_estimate_name(playback->id)); field != fields.end()) {
+    const auto field = fields.find(get_estimate_name(playback->id));
+    if (field != fields.end() && field->second.written_at > playback->written_at) {
       const auto [key, position_s, read_s] = Json::parse(field->second.value).get<StoredEstimate>();
       if (key == playback->id.key) {
         playback->estimator.continue_from(position_s, read_s);
@@ -133,6 +152,8 @@ Task<> ProgressRecorder::take_over_link(std::shared_ptr<Playback> playback) {
   } catch (const Error& error) {
     log_debug("link_estimate_not_read", {{"viewer", playback->id.key}, {"reason", error.what()}});
   }
+  playback->is_taking_over = false;
+  update_link(*playback);
 }
 
 void ProgressRecorder::update_link(Playback& playback) {
@@ -143,27 +164,28 @@ void ProgressRecorder::update_link(Playback& playback) {
   }
 }
 
-void ProgressRecorder::read_statements() {
-  for (const auto& [key, viewing] : viewings_.get_viewings()) {
-    const Playhead& playhead = viewing->playhead;
-    const bool is_playing = playhead.statement.state == PlaybackState::playing;
-    const auto known = playbacks_.find(key);
-    const bool is_followed = known == playbacks_.end()
-                                 ? viewing->is_attached && is_playing
-                                 : viewing->is_attached || (viewing->is_closed && known->second->is_attached);
-    if (viewing->id.claims.is_link() || !is_followed) {
-      if (known != playbacks_.end()) {
-        known->second->is_attached = false;
-      }
-      continue;
-    }
-    Playback& playback = get_playback(viewing->id);
-    playback.is_attached = viewing->is_attached;
-    const Generation previous = std::exchange(playback.generation, playhead.statement.generation);
-    playback.is_urgent = playback.is_urgent || !is_playing || !playback.is_attached || previous != playback.generation;
-    set_position(playback, playhead.get_position_s(std::min(loop_.now(), playhead.stated_at + max_clocked_time)));
-    if (is_playing && playback.is_attached) {
-      limiter_.record_playback(playback.id, viewing->playing_since.value_or(playhead.stated_at), playhead.stated_at);
+void ProgressRecorder::advance_clock(Playback& playback) const {
+  if (!playback.clocked) {
+    return;
+  }
+  const Playhead playhead = *playback.clocked;
+  const auto viewing = viewings_.find_viewing(playback.id.key);
+  if (!viewing || viewing->playhead.statement != playhead.statement) {
+    playback.clocked.reset();
+    return;
+  }
+  const TimePoint end_time = std::min(viewing->closed_at, playhead.stated_at + max_clocked_time);
+  set_position(playback, playhead.get_position_s(std::min(loop_.now(), end_time)));
+  playback.is_urgent = playback.is_urgent || viewing->is_closed;
+  if (viewing->is_closed) {
+    playback.clocked.reset();
+  }
+}
+
+void ProgressRecorder::report_playing_viewings() {
+  for (const auto& viewing : std::views::values(viewings_.get_viewings())) {
+    if (viewing->is_attached && viewing->playing_since && !viewing->id.claims.is_link()) {
+      limiter_.record_playback(viewing->id, *viewing->playing_since, viewing->playhead.stated_at);
     }
   }
 }
@@ -184,6 +206,7 @@ void ProgressRecorder::start_save(const std::shared_ptr<Playback>& playback) {
           StoredEstimate(playback->id.key, *playback->position_s, playback->estimator.get_read_s());
     }
     playback->is_saving = true;
+    playback->written_at = playback->changed_at;
     loop_.spawn(write_fields(playback, std::move(values), playback->changed_at));
   }
 }
@@ -203,8 +226,9 @@ Task<> ProgressRecorder::write_fields(std::shared_ptr<Playback> playback, FieldV
 Task<> ProgressRecorder::save_periodically() {
   while (true) {
     co_await loop_.sleep_for(scan_interval);
-    read_statements();
+    report_playing_viewings();
     for (const auto& playback : std::views::values(playbacks_)) {
+      advance_clock(*playback);
       if (playback->is_urgent || loop_.now() >= playback->save_started_at + steady_save_interval) {
         start_save(playback);
       }

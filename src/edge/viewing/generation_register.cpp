@@ -77,7 +77,8 @@ Task<> GenerationRegister::open(ViewingId id, Statement statement, std::string r
                              {.statement = std::move(statement),
                               .restate_token = std::move(restate_token),
                               .attached_host = id.claims.hosts.front(),
-                              .was_established = was_established},
+                              .was_established = was_established,
+                              .date = {0, was_established}},
                              true);
   } catch (const Error& error) {
     if (error.get_code() != ErrorCode::limit_exceeded) {
@@ -87,9 +88,13 @@ Task<> GenerationRegister::open(ViewingId id, Statement statement, std::string r
   }
 }
 
-Task<std::string> GenerationRegister::write(ViewingId id, Statement statement, std::string restate_token) {
-  std::string next_token = co_await exchange_values(
-      id, {std::move(statement), {}, viewings_.is_closed(id.key), std::move(restate_token), select_attached_host(id)});
+Task<std::string> GenerationRegister::write(ViewingId id, Statement statement, Timestamp received_at,
+                                            std::string restate_token) {
+  std::string next_token = co_await exchange_values(id, {.statement = std::move(statement),
+                                                         .is_closed = viewings_.is_closed(id.key),
+                                                         .restate_token = std::move(restate_token),
+                                                         .attached_host = select_attached_host(id),
+                                                         .date = get_local_value(id).date.make_successor(received_at)});
   viewings_.require_open(id.key);
   co_return next_token;
 }
@@ -227,6 +232,7 @@ RegisterValue GenerationRegister::get_local_value(const ViewingId& id) const {
   if (const auto viewing = viewings_.find_viewing(id.key)) {
     value.statement = viewing->playhead.statement;
     value.was_established = viewing->playhead.was_established;
+    value.date = viewing->date;
     value.age_s = loop_.now() - viewing->playhead.stated_at;
   }
   return value;
@@ -239,10 +245,15 @@ std::shared_ptr<Viewing> GenerationRegister::merge_value(const ViewingId& id, co
   if (!value.statement || viewings_.is_closed(id.key)) {
     return nullptr;
   }
+  const auto known = viewings_.find_viewing(id.key);
+  const Statement previous = known ? known->playhead.statement : Statement();
   auto viewing = viewings_.merge_statement(
       id,
       {.statement = *value.statement, .stated_at = loop_.now() - value.age_s, .was_established = value.was_established},
       value.restate_token);
+  if (viewing) {
+    viewing->date.merge(previous, *value.statement, value.date);
+  }
   if (viewing && value.attached_host && viewing->playhead.statement == value.statement) {
     viewing->is_attached = value.attached_host == rpc_.get_local_host();
     if (!viewing->is_attached) {

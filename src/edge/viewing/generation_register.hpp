@@ -22,8 +22,9 @@ class GenerationRegister {
   /// If that fails, it closes the replicas that may have been created.
   Task<> open(ViewingId id, Statement statement, std::string restate_token, bool was_established);
   /// Sends `statement` to the other replicas and to the film's owner at the same time. Returns the restate token of the
-  /// hosts that have lost the viewing, or an empty string.
-  Task<std::string> write(ViewingId id, Statement statement, std::string restate_token);
+  /// hosts that have lost the viewing, or an empty string. `received_at` dates the position, unless a replica has an
+  /// earlier date for it.
+  Task<std::string> write(ViewingId id, Statement statement, Timestamp received_at, std::string restate_token);
   Task<std::shared_ptr<Viewing>> read(ViewingId id);
   /// While the result lives, a host that has only a copy of `viewing` learns of a new generation, as a replica does.
   Subscription watch_generation(const std::shared_ptr<Viewing>& viewing);

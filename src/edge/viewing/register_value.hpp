@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/statement.hpp"
+#include "edge/viewing/position_date.hpp"
 
 namespace playhead {
 
@@ -17,8 +17,9 @@ struct RegisterValue {
   bool is_closed_by_minority = false;
   /// See Playhead::was_established.
   bool was_established = false;
+  PositionDate date;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RegisterValue, statement, age_s, is_closed, restate_token,
-                                                attached_host, is_closed_by_minority, was_established)
+                                                attached_host, is_closed_by_minority, was_established, date)
 
 }  // namespace playhead

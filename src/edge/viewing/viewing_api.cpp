@@ -252,7 +252,7 @@ Task<HttpResponse> ViewingApi::find_seek_point(const ApiRequest& request) {
   co_return make_json_response(co_await seek_points_.find_start(film, query, deadline, request.disconnected));
 }
 
-Task<HttpResponse> ViewingApi::accept_statement(const ApiRequest& request) {
+Task<HttpResponse> ViewingApi::accept_statement(const ApiRequest& request, Timestamp received_at) {
   const auto [id, film] = co_await resolve_viewing_locally(request);
   const RequestBody body(request.http.body);
   const Statement statement = parse_statement(body, film->info);
@@ -268,7 +268,7 @@ Task<HttpResponse> ViewingApi::accept_statement(const ApiRequest& request) {
   }
   Json reply = should_reopen(id) ? Json{{"should_reopen", true}} : Json::object();
   try {
-    if (std::string token = co_await generations_.write(id, statement, echoed_token); !token.empty()) {
+    if (std::string token = co_await generations_.write(id, statement, received_at, echoed_token); !token.empty()) {
       reply["restate_token"] = std::move(token);
     }
   } catch (const Error& error) {

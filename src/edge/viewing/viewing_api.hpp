@@ -34,7 +34,7 @@ class ViewingApi {
 
   Task<HttpResponse> open_viewing(const ApiRequest& request);
   Task<HttpResponse> find_seek_point(const ApiRequest& request);
-  Task<HttpResponse> accept_statement(const ApiRequest& request);
+  Task<HttpResponse> accept_statement(const ApiRequest& request, Timestamp received_at);
   Task<HttpResponse> close_viewing(const ApiRequest& request);
 
   /// Returns once every viewer that has another host has moved there, or after the drain timeout.

@@ -146,6 +146,7 @@ void ViewingTable::close_viewing(const ViewingId& id, bool is_by_minority) {
   }
   if (const auto viewing = find_viewing(id.key); viewing && !viewing->is_closed) {
     viewing->is_closed = true;
+    viewing->closed_at = loop_.now();
     end_viewing(*viewing);
     if (viewing->is_forwarded) {
       owners_.close_playhead(id.claims.film, id.key);

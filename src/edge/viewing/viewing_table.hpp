@@ -21,9 +21,12 @@ struct Viewing {
   TimePoint created_at;
   /// The highest statement that this host has seen.
   Playhead playhead;
+  PositionDate date;
   /// The time of the first of the latest consecutive statements that say `playing`.
   std::optional<TimePoint> playing_since;
   bool is_closed = false;
+  /// When this host learned of the close.
+  TimePoint closed_at = TimePoint::max();
   /// Requested, and then replaced, when the generation rises or the viewing closes or expires.
   std::stop_source generation_ended;
   /// The latest exchange with the other replicas, which still receives the replies that a majority did not need.
