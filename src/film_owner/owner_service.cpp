@@ -90,6 +90,12 @@ std::vector<Json> OwnerService::describe_local_runs() const {
   return runs;
 }
 
+bool OwnerService::has_viewers(const FilmId& film) const {
+  const auto lease_end = handed_over_lease_ends_.find(film);
+  return (films_.contains(film) && !films_.at(film).owner->get_playheads().empty()) ||
+         (lease_end != handed_over_lease_ends_.end() && lease_end->second > host_.loop.now());
+}
+
 std::shared_ptr<FilmOwner> OwnerService::open_owner(const std::shared_ptr<const FilmRecord>& film) {
   if (!films_.contains(film->id) && find_film_owner(host_.membership, *film) == host_.rpc.get_local_host()) {
     add_owner(film);
@@ -172,6 +178,10 @@ Task<> OwnerService::hand_over_film(std::shared_ptr<FilmOwner> owner, HostId suc
     log_warning("handover_failed", {{"film", film}, {"cause", error.to_json()}});
     host_.membership.report_failure(successor);
     co_return;
+  }
+  std::erase_if(handed_over_lease_ends_, [this](const auto& entry) { return entry.second <= host_.loop.now(); });
+  if (!owner->get_playheads().empty()) {
+    handed_over_lease_ends_[film] = host_.loop.now() + playhead_lease;
   }
   owner->stop_planning();
   std::erase_if(films_, [&](const auto& entry) { return entry.second.owner == owner; });

@@ -17,9 +17,8 @@ class OwnerService {
   /// Returns the runs of the owned films that are not on another host.
   std::vector<Json> describe_local_runs() const;
   Json describe_films() const;
-  bool has_viewers(const FilmId& film) const {
-    return films_.contains(film) && !films_.at(film).owner->get_playheads().empty();
-  }
+  /// Includes the viewers of a film that was handed over, until their edges must have told the successor.
+  bool has_viewers(const FilmId& film) const;
   /// Returns the viewings that this host has planned as the film's owner.
   FilmDemandHistory get_demand_history(const FilmId& film) {
     return histories_.find(film).value_or(FilmDemandHistory());
@@ -66,6 +65,8 @@ class OwnerService {
   static constexpr std::size_t maximum_history_count = 10'000;
   LruCache<FilmId, FilmDemandHistory> histories_{maximum_history_count};
   std::int64_t handover_count_ = 0;
+  /// For the films that were handed over with playheads, when the leases of those end.
+  std::map<FilmId, TimePoint> handed_over_lease_ends_;
   Condition film_added_{host_.loop};
   Subscription catalogue_subscription_;
   Subscription membership_subscription_;

@@ -4,6 +4,7 @@
 
 #include "catalogue/catalogue_maintenance.hpp"
 #include "coordination/ownership.hpp"
+#include "core/future.hpp"
 #include "core/hash.hpp"
 #include "core/log.hpp"
 #include "indexing/move_indexer.hpp"
@@ -13,6 +14,8 @@
 namespace playhead {
 namespace {
 
+constexpr RpcMethod<FilmId, bool> has_viewers_method{"owner.has_viewers"};
+constexpr Duration has_viewers_timeout = 2s;
 constexpr Duration maximum_retry_delay = 24h;
 constexpr Duration indexing_poll_timeout = 10s;
 constexpr Duration viewer_poll_interval = 1s;
@@ -23,6 +26,7 @@ constexpr Duration maximum_move_delay = 6h;
 
 FilmScanner::FilmScanner(Dependencies host, Duration delay)
     : loop_(host.rpc.get_loop()), host_(std::move(host)), delay_(delay) {
+  host_.rpc.register_method(has_viewers_method, std::bind_front(&FilmScanner::report_viewers, this));
   loop_.supervise("owner.scan_films", [this] { return scan_due_films(); });
 }
 
@@ -44,15 +48,27 @@ Task<> FilmScanner::scan_due_films() {
       const auto film =
           candidate.is_moving || candidate.due_time > loop_.now() ? nullptr : host_.catalogue.find_film(id);
       if (const std::vector<HostId> hosts = film ? list_scanning_hosts(*film) : std::vector<HostId>(); !hosts.empty()) {
-        co_await scan_film(film, hosts.front());
+        co_await scan_film(film, find_scan_profile(*film).value(), hosts.front());
       }
     }
   }
 }
 
+std::optional<ProfileId> FilmScanner::find_scan_profile(const FilmSummary& film) const {
+  std::optional<ProfileId> profile;
+  if (film.profile == host_.membership.get_local_host().profile) {
+    profile = film.profile;
+  } else if (!film.index_corrections.empty() && !host_.membership.get_hosts().empty() &&
+             !has_profile_host(host_.membership, film.profile)) {
+    profile = find_successor_profile(host_.membership, film.profile);
+  }
+  return film.state == FilmState::ready && profile != film.scanned_profile ? profile : std::nullopt;
+}
+
 std::vector<HostId> FilmScanner::list_scanning_hosts(const FilmSummary& film) const {
   const Membership& membership = host_.membership;
-  if (film.is_scanned() || film.state != FilmState::ready || film.profile != membership.get_local_host().profile) {
+  const std::optional<ProfileId> profile = find_scan_profile(film);
+  if (!profile) {
     return {};
   }
   std::vector<HostId> holders = host_.library.list_whole_holders(film.id);
@@ -63,12 +79,12 @@ std::vector<HostId> FilmScanner::list_scanning_hosts(const FilmSummary& film) co
   std::erase_if(holders, [&](const HostId& host) { return !membership.get_hosts().contains(host); });
   std::ranges::sort(holders, {}, [&](const HostId& host) {
     const HostInfo& info = membership.get_hosts().at(host);
-    return std::tuple(info.is_impaired(), info.profile != film.profile, compute_checksum(film.id.value + host.value));
+    return std::tuple(info.is_impaired(), info.profile != profile, compute_checksum(film.id.value + host.value));
   });
   return holders;
 }
 
-Task<> FilmScanner::scan_film(std::shared_ptr<const FilmRecord> film, HostId holder) {
+Task<> FilmScanner::scan_film(std::shared_ptr<const FilmRecord> film, ProfileId profile, HostId holder) {
   try {
     const TimePoint start_time = loop_.now();
     const ScanResult result = co_await request_scan(host_.rpc, holder, film, {});
@@ -78,7 +94,7 @@ Task<> FilmScanner::scan_film(std::shared_ptr<const FilmRecord> film, HostId hol
                               {"is_index_confirmed", is_confirmed},
                               {"duration_s", loop_.now() - start_time}});
     if (!is_confirmed) {
-      FilmRecord target = co_await build_corrected_index(film, result);
+      FilmRecord target = co_await build_corrected_index(film, profile, result);
       candidates_.at(film->id).is_moving = true;
       loop_.spawn(move_when_idle(film, std::move(target)));
       co_return;
@@ -86,7 +102,7 @@ Task<> FilmScanner::scan_film(std::shared_ptr<const FilmRecord> film, HostId hol
     const auto store_result = [&](FilmRecord& record) {
       require_same_index(record, *film);
       result.apply_bit_rates(record.info);
-      record.scanned_profile = record.profile;
+      record.scanned_profile = profile;
       return true;
     };
     co_await host_.catalogue.modify_film(film->id, store_result, std::nullopt);
@@ -95,12 +111,13 @@ Task<> FilmScanner::scan_film(std::shared_ptr<const FilmRecord> film, HostId hol
   }
 }
 
-Task<FilmRecord> FilmScanner::build_corrected_index(std::shared_ptr<const FilmRecord> film, ScanResult result) {
+Task<FilmRecord> FilmScanner::build_corrected_index(std::shared_ptr<const FilmRecord> film, ProfileId profile,
+                                                    ScanResult result) {
   // The scan has just read the whole source.
-  const MoveIndexRequest request{*film, SourceCheck::none, result.corrections};
+  const MoveIndexRequest request{*film, SourceCheck::none, result.corrections, true};
   std::optional<FilmRecord> target;
   while (!target) {
-    target = co_await poll_move_target(host_.rpc, host_.membership, request, film->profile, indexing_poll_timeout, {});
+    target = co_await poll_move_target(host_.rpc, host_.membership, request, profile, indexing_poll_timeout, {});
   }
   if (target->state != FilmState::ready || target->index_corrections != result.corrections) {
     throw Error(ErrorCode::not_owner, fmt::format("film {} has changed its profile during its scan", film->id));
@@ -110,18 +127,40 @@ Task<FilmRecord> FilmScanner::build_corrected_index(std::shared_ptr<const FilmRe
   co_return *std::move(target);
 }
 
+Task<bool> FilmScanner::report_viewers(FilmId film, RpcContext /*context*/) const { co_return host_.has_viewers(film); }
+
+/// A host that has been paused or cut off does not know that another has taken over its viewers.
+Task<bool> FilmScanner::may_have_viewers(FilmId film) {
+  if (host_.has_viewers(film)) {
+    co_return true;
+  }
+  std::vector<Future<bool>> replies;
+  for (const auto& [host, info] : host_.membership.get_hosts()) {
+    replies.push_back(start_task(loop_, host_.rpc.call(host, has_viewers_method, film, {has_viewers_timeout})));
+  }
+  try {
+    for (const Future<bool>& reply : replies) {
+      if (co_await reply.get()) {
+        co_return true;
+      }
+    }
+  } catch (const Error&) {
+    co_return true;
+  }
+  co_return host_.has_viewers(film);
+}
+
 Task<> FilmScanner::move_when_idle(std::shared_ptr<const FilmRecord> film, FilmRecord target) {
   const TimePoint deadline = loop_.now() + maximum_move_delay;
-  const auto is_awaited = [&] { return host_.has_viewers(film->id) && loop_.now() < deadline; };
   try {
     SavedRenditions saved;
     do {
-      while (is_awaited()) {
+      while (co_await may_have_viewers(film->id) && loop_.now() < deadline) {
         co_await loop_.sleep_for(viewer_poll_interval);
       }
       saved = co_await list_saved_renditions(host_.segments, film);
-    } while (is_awaited());
-    // Only the owner knows the viewers.
+    } while (co_await may_have_viewers(film->id) && loop_.now() < deadline);
+    // The new owner scans the film again.
     if (find_film_owner(host_.membership, *film) == host_.rpc.get_local_host()) {
       co_await move_film_to_profile(host_.catalogue, *film, std::move(target), saved.mostly_saved);
     }

@@ -12,7 +12,8 @@
 
 namespace playhead {
 
-/// Has each kept film that this host owns scanned once under each profile, by a host that holds it.
+/// Has each kept film that this host owns scanned once under each profile, by a host that holds it. A corrected
+/// film does not wait for its move to a new profile, because that profile's scan may revoke its corrections.
 ///
 /// If the scan confirms the index, only the record changes. Otherwise the film moves to the corrected index, whose
 /// segments have other keys, once that is durable and the film has no viewer. The catalogue is the only durable state,
@@ -40,10 +41,15 @@ class FilmScanner {
   };
 
   Task<> scan_due_films();
+  /// Returns the profile under which this host should have `film` scanned, if any.
+  std::optional<ProfileId> find_scan_profile(const FilmSummary& film) const;
   /// Returns the hosts that can scan `film`, the best first; none unless this host should have it scanned.
   std::vector<HostId> list_scanning_hosts(const FilmSummary& film) const;
-  Task<> scan_film(std::shared_ptr<const FilmRecord> film, HostId holder);
-  Task<FilmRecord> build_corrected_index(std::shared_ptr<const FilmRecord> film, ScanResult result);
+  Task<> scan_film(std::shared_ptr<const FilmRecord> film, ProfileId profile, HostId holder);
+  Task<FilmRecord> build_corrected_index(std::shared_ptr<const FilmRecord> film, ProfileId profile, ScanResult result);
+  Task<bool> report_viewers(FilmId film, RpcContext context) const;
+  /// Returns true unless every host answers that it has none.
+  Task<bool> may_have_viewers(FilmId film);
   Task<> move_when_idle(std::shared_ptr<const FilmRecord> film, FilmRecord target);
   void postpone_film(const FilmId& film, const Error& cause);
 

@@ -125,7 +125,7 @@ Task<FilmRecord> MoveIndexer::handle_request(MoveIndexRequest request, RpcContex
     co_return *record;
   }
   require_same_index(*record, request.film);
-  if (request.index_corrections.empty()) {
+  if (request.index_corrections.empty() && !request.replaces_corrections) {
     request.index_corrections = record->index_corrections;
   }
   const auto [entry, is_new] = jobs_.try_emplace({record->id, request.source_check, request.index_corrections},

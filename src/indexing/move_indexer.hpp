@@ -24,8 +24,11 @@ struct MoveIndexRequest {
   SourceCheck source_check = SourceCheck::none;
   /// Unless this is empty, it replaces FilmRecord::index_corrections.
   std::string index_corrections;
+  /// Makes an empty `index_corrections` replace them too.
+  bool replaces_corrections = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MoveIndexRequest, film, source_check, index_corrections)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MoveIndexRequest, film, source_check, index_corrections,
+                                                replaces_corrections)
 
 /// Has the film's next owner index it under `profile`, and returns the `target` for move_film_to_profile(), or nullopt
 /// if that takes longer than `timeout`. The work continues while the call is repeated.

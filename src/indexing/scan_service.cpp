@@ -8,7 +8,8 @@
 namespace playhead {
 namespace {
 
-constexpr RpcMethod<std::pair<FilmId, ProfileId>, ScanResult> scan_method{"library.scan_film"};
+/// Release 0.4.0 has another name for it, so its hosts, whose corrections can lose tracks, never scan for newer ones.
+constexpr RpcMethod<std::pair<FilmId, ProfileId>, ScanResult> scan_method{"library.scan_source"};
 constexpr Duration poll_timeout = 10s;
 /// A scan is cancelled this long after the last request for it.
 constexpr Duration scan_lifetime = 1min;

@@ -5,7 +5,7 @@ namespace playhead {
 // Everything here is part of the profile id. The options are comma-separated lists of libav options.
 
 /// Increase this with any change to src/encoder/libav or src/media that changes output bytes.
-inline constexpr int x264_backend_revision = 21;
+inline constexpr int x264_backend_revision = 22;
 
 /// The output depends on thread counts, so they never follow the number of cores.
 inline constexpr int codec_thread_count = 4;

@@ -97,6 +97,7 @@ void VideoDecoder::decode_packet(const AVPacket& packet) {
                                      ? headers_.complete_keyframe(*stream_.codecpar, packet)
                                      : Packet(av_packet_clone(&packet));
   numbered_packet->pts = numbered_packet->dts = get_packet_count();
+  take_preferred_transfer(*numbered_packet);
   {
     const std::scoped_lock lock(packets_mutex_);
     packets_.push_back({packet.pos, packet.pts, packet.dts, packet.size});
@@ -177,6 +178,17 @@ AVDiscard VideoDecoder::choose_skipped_frames(const AVPacket& packet) {
   return is_superseded ? AVDISCARD_NONREF : AVDISCARD_DEFAULT;
 }
 
+void VideoDecoder::take_preferred_transfer(AVPacket& packet) {
+  const bool is_first = preferred_transfers_.empty() || (packet.flags & AV_PKT_FLAG_KEY) != 0;
+  std::uint8_t transfer = is_first ? std::uint8_t{AVCOL_TRC_UNSPECIFIED} : preferred_transfers_.back();
+  const AVCodecParameters& codec = part_stream_ ? *part_stream_->codecpar : initial_codec_;
+  if (const std::optional<std::size_t> offset = VideoBitstream(codec).locate_preferred_transfer(packet)) {
+    check_libav_call(av_packet_make_writable(&packet), "copy a packet");
+    transfer = std::exchange(packet.data[*offset], AVCOL_TRC_UNSPECIFIED);
+  }
+  preferred_transfers_.push_back(transfer);
+}
+
 /// As in FFmpeg's own playback, an error costs only the frames that the decoder does not output.
 void VideoDecoder::send_packet(const AVPacket* packet) {
   // An external decoder has its own buffers, so only its errors show damage.
@@ -204,11 +216,7 @@ void VideoDecoder::send_packet(const AVPacket* packet) {
             is_placeholder || frame->pict_type == AV_PICTURE_TYPE_P || frame->pict_type == AV_PICTURE_TYPE_S;
       }
       frame->sample_aspect_ratio = find_pixel_aspect(*frame);
-      // A decoder forgets the container's labels if the bitstream has none.
-      if (is_high_dynamic_range(initial_codec_.color_trc) && !is_high_dynamic_range(frame->color_trc) &&
-          !part_stream_) {
-        frame->color_trc = initial_codec_.color_trc;
-      }
+      frame->color_trc = find_transfer(*frame);
       previous_frame_number_ = find_frame_number(*frame);
       if (previous_frame_number_) {
         frames_.push_back({std::move(frame), *previous_frame_number_, is_damaged});
@@ -216,6 +224,19 @@ void VideoDecoder::send_packet(const AVPacket* packet) {
       error_count = 0;
     }
   }
+}
+
+AVColorTransferCharacteristic VideoDecoder::find_transfer(const AVFrame& frame) const {
+  const bool has_packet = frame.pts >= 0 && frame.pts < get_packet_count();
+  int preferred = has_packet ? preferred_transfers_[frame.pts] : int{AVCOL_TRC_UNSPECIFIED};
+  // Some encoders send the message only once. It does not describe an appended part with other primaries.
+  if (preferred == AVCOL_TRC_UNSPECIFIED && frame.color_primaries == AVCOL_PRI_BT2020 && !part_stream_) {
+    preferred = headers_.preferred_transfer;
+  }
+  const bool is_stated = preferred != AVCOL_TRC_UNSPECIFIED && preferred < AVCOL_TRC_NB;
+  // A decoder forgets the container's labels if the bitstream has none.
+  return resolve_transfer(is_stated ? static_cast<AVColorTransferCharacteristic>(preferred) : frame.color_trc,
+                          part_stream_ ? AVCOL_TRC_UNSPECIFIED : initial_codec_.color_trc);
 }
 
 /// The container's ratio overrides that of the bitstream, but describes only frames of the size in its header.

@@ -69,7 +69,10 @@ class VideoDecoder {
   void mark_buffer(const AVFrame& frame);
   void initialize_buffer(AVFrame& frame);
   AVDiscard choose_skipped_frames(const AVPacket& packet);
+  /// Appends to `preferred_transfers_`, and voids the SEI message in `packet`.
+  void take_preferred_transfer(AVPacket& packet);
   void send_packet(const AVPacket* packet);
+  AVColorTransferCharacteristic find_transfer(const AVFrame& frame) const;
   AVRational find_pixel_aspect(const AVFrame& frame) const;
   std::optional<std::int64_t> find_frame_number(const AVFrame& frame);
 
@@ -97,6 +100,9 @@ class VideoDecoder {
   /// The decoder gets a packet's index here in place of both timestamps. Its threads read this under `packets_mutex_`.
   std::vector<PacketIdentity> packets_;
   std::mutex packets_mutex_;
+  /// For each packet, the alternative transfer characteristics that have been stated since its keyframe. libavcodec
+  /// would keep them only in the frame thread that has decoded the message.
+  std::vector<std::uint8_t> preferred_transfers_;
   std::int64_t latest_preroll_pts_ = AV_NOPTS_VALUE;
   std::optional<std::int64_t> previous_frame_number_;
   /// Without presentation times, the packet whose decoding time the previous frame got.

@@ -80,6 +80,20 @@ bool can_start_at(const SegmentContext& segment, const VideoBitstream& bitstream
          (segment.layout.remux_format.value().has_recovery_points && bitstream.is_recovery_point(packet));
 }
 
+bool is_playable(const SegmentContext& segment, const VideoBitstream& bitstream, const std::vector<Packet>& packets) {
+  if (segment.timeline.is_seek_point(segment.index) &&
+      (packets.empty() || !can_start_at(segment, bitstream, *packets.front()))) {
+    return false;
+  }
+  const RemuxFormat& format = segment.layout.remux_format.value();
+  const std::string configuration = decode_base64(format.configuration);
+  return std::ranges::all_of(packets, [&](const Packet& packet) {
+    return !has_corrupt_flag(*packet) &&
+           (!bitstream.changes_configuration(*packet, configuration) ||
+            probe_picture_format(segment.demuxer.get_video_stream(), *packet) == format.picture);
+  });
+}
+
 /// hls.js shifts its clock if a keyframe interval does not begin where the previous one ends, and at its time in the
 /// playlist. So a frame is held at most to the next seek point, whose own frames may be lost. Returns that time.
 double limit_end_s(const SegmentContext& segment, double end_s) {
@@ -144,30 +158,6 @@ std::optional<std::int64_t> VideoRemuxer::find_resume_offset(SegmentIndex index)
   return point ? std::optional(point->position.offset) : std::nullopt;
 }
 
-bool VideoRemuxer::is_playable(const SegmentContext& segment, const VideoBitstream& bitstream,
-                               const std::vector<Packet>& packets) {
-  if (segment.timeline.is_seek_point(segment.index) &&
-      (packets.empty() || !can_start_at(segment, bitstream, *packets.front()))) {
-    return false;
-  }
-  const RemuxFormat& format = segment.layout.remux_format.value();
-  const std::string configuration = decode_base64(format.configuration);
-  return std::ranges::all_of(packets, [&](const Packet& packet) {
-    if (has_corrupt_flag(*packet) || !bitstream.changes_configuration(*packet, configuration)) {
-      return !has_corrupt_flag(*packet);
-    }
-    std::vector<std::string> sets;
-    bitstream.collect_parameter_sets(*packet, sets);
-    if (sets != equivalent_sets_ || !has_keyframe_flag(*packet)) {
-      if (probe_picture_format(segment.demuxer.get_video_stream(), *packet) != format.picture) {
-        return false;
-      }
-      equivalent_sets_ = std::move(sets);
-    }
-    return true;
-  });
-}
-
 Bytes VideoRemuxer::remux_segment(const SegmentContext& segment, EncodeMonitor& monitor) {
   const auto& [demuxer, layout, timeline, index] = segment;
   const AVStream& stream = demuxer.get_video_stream();
@@ -178,17 +168,17 @@ Bytes VideoRemuxer::remux_segment(const SegmentContext& segment, EncodeMonitor& 
   for (const Packet& packet : packets) {
     bitstream.collect_parameter_sets(*packet, in_band_sets);
   }
-  bool has_indexed_headers = beginning.has_indexed_headers;
+  const bool has_indexed_headers = index.value == 0 || beginning.has_indexed_headers;
+  const StreamHeaders indexed = find_stream_headers(layout.video_headers, packets.empty() ? 0 : packets.front()->pos);
   if (timeline.is_seek_point(index) && !packets.empty()) {
     Packet& keyframe = packets.front();
-    const StreamHeaders indexed = find_stream_headers(layout.video_headers, keyframe->pos);
     // No other decoder would report that the headers are outdated.
     const StreamHeaders headers =
         has_indexed_headers || trusts_indexed_headers_ ? indexed : find_video_headers(demuxer, layout, *keyframe, true);
-    has_indexed_headers = headers == indexed;
     keyframe = headers.complete_keyframe(*stream.codecpar, *keyframe);
   }
-  beginnings_.insert(index + 1, {std::move(resume_point), has_indexed_headers && in_band_sets.empty()}, 1);
+  const bool keeps_indexed_headers = in_band_sets.empty() || in_band_sets == indexed.units;
+  beginnings_.insert(index + 1, {std::move(resume_point), has_indexed_headers && keeps_indexed_headers}, 1);
   const bool is_segment_playable = is_playable(segment, bitstream, packets);
   const PictureFormat& picture = layout.remux_format.value().picture;
   std::vector<Mp4Sample> samples;

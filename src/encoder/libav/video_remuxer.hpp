@@ -26,15 +26,12 @@ class VideoRemuxer {
   /// What a segment's predecessor has shown.
   struct Beginning {
     std::optional<ResumePoint> resume_point;
-    /// The parameter sets of the index were in effect at the preceding keyframe, and none has followed.
+    /// All earlier segments have been remuxed in order, and have no parameter sets but those of the index. So a search
+    /// for other headers would find none.
     bool has_indexed_headers = false;
   };
 
-  bool is_playable(const SegmentContext& segment, const VideoBitstream& bitstream, const std::vector<Packet>& packets);
-
   LruCache<SegmentIndex, Beginning> beginnings_{remembered_segment_count};
-  /// In-band parameter sets that differ from the init segment's, but give the same picture format.
-  std::vector<std::string> equivalent_sets_;
   bool trusts_indexed_headers_ = false;
 };
 

@@ -14,7 +14,8 @@ namespace {
 using DolbyVisionRecord = AVDOVIDecoderConfigurationRecord;
 
 const DolbyVisionRecord* find_dolby_vision(const AVStream& stream) {
-  return reinterpret_cast<const DolbyVisionRecord*>(find_side_data(stream, AV_PKT_DATA_DOVI_CONF));
+  const auto* record = reinterpret_cast<const DolbyVisionRecord*>(find_side_data(stream, AV_PKT_DATA_DOVI_CONF));
+  return record && record->rpu_present_flag != 0 ? record : nullptr;
 }
 
 /// Returns HLS's compatibility brand for profile 8 or 10, or nothing unless the base layer is what `record` states.
@@ -81,15 +82,20 @@ std::string encode_mastering_display_box(const AVMasteringDisplayMetadata& displ
 
 }  // namespace
 
-void add_dolby_vision_record(AVStream& stream, const SourceLayout& layout) {
-  if (layout.undeclared_dolby_vision_level > 0) {
+void correct_dolby_vision_record(AVStream& stream, const SourceLayout& layout) {
+  if (layout.undeclared_dolby_vision_level > 0 || layout.has_false_dolby_vision_record) {
     const DolbyVisionRecord record{.dv_version_major = 1,
                                    .dv_profile = 5,
                                    .dv_level = static_cast<std::uint8_t>(layout.undeclared_dolby_vision_level),
-                                   .rpu_present_flag = 1,
+                                   .rpu_present_flag = static_cast<std::uint8_t>(!layout.has_false_dolby_vision_record),
                                    .bl_present_flag = 1};
     add_side_data(stream, AV_PKT_DATA_DOVI_CONF, std::as_bytes(std::span(&record, 1)));
   }
+}
+
+std::optional<int> find_dolby_vision_profile(const AVStream& stream) {
+  const DolbyVisionRecord* record = find_dolby_vision(stream);
+  return record ? std::optional<int>(record->dv_profile) : std::nullopt;
 }
 
 bool needs_dolby_vision_decoder(const AVStream& stream) {

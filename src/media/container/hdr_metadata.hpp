@@ -10,8 +10,11 @@ namespace playhead {
 
 // What an init segment and a playlist state about HDR video, beyond its transfer function.
 
-/// Gives the video `stream` the configuration record that its container lacks, if `layout` has a level for one.
-void add_dolby_vision_record(AVStream& stream, const SourceLayout& layout);
+/// Gives the video `stream` the Dolby Vision record that its container lacks, or voids a false one, as `layout` states.
+void correct_dolby_vision_record(AVStream& stream, const SourceLayout& layout);
+
+/// Returns nullopt unless `stream` has a Dolby Vision record that declares reference processing units.
+std::optional<int> find_dolby_vision_profile(const AVStream& stream);
 
 /// Whether `stream` is Dolby Vision whose base layer shows wrong colours by itself, as in profile 5.
 bool needs_dolby_vision_decoder(const AVStream& stream);

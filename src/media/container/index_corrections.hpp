@@ -33,7 +33,7 @@ struct GridShift {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GridShift, begin_s, shift_s)
 
 /// Where a scan of the whole file has found something that the samples of indexing miss. Indexing reads those parts
-/// too. The catalogue stores this as JSON, and it stays valid under other encoder profiles.
+/// too. The catalogue stores this as JSON, and it applies under other encoder profiles until their scan replaces it.
 struct IndexCorrections {
   /// For each timestamp jump, the offsets of a video packet shortly before it and of the one after it.
   std::set<std::pair<std::int64_t, std::int64_t>> jump_offsets;

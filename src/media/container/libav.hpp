@@ -88,6 +88,17 @@ inline bool is_high_dynamic_range(AVColorTransferCharacteristic transfer) {
   return transfer == AVCOL_TRC_SMPTE2084 || transfer == AVCOL_TRC_ARIB_STD_B67;
 }
 
+/// Returns the transfer function of a picture from its two labels. The bitstream's decides, as in FFmpeg, unless it is
+/// unspecified, or is the BT.2020 label with which HLG is signalled compatibly.
+inline AVColorTransferCharacteristic resolve_transfer(AVColorTransferCharacteristic bitstream,
+                                                      AVColorTransferCharacteristic container) {
+  const bool is_unspecified =
+      bitstream == AVCOL_TRC_UNSPECIFIED || bitstream == AVCOL_TRC_RESERVED0 || bitstream == AVCOL_TRC_RESERVED;
+  const bool is_compatible_hlg =
+      container == AVCOL_TRC_ARIB_STD_B67 && (bitstream == AVCOL_TRC_BT2020_10 || bitstream == AVCOL_TRC_BT2020_12);
+  return is_unspecified || is_compatible_hlg ? container : bitstream;
+}
+
 /// Returns the matrix that players assume for a picture that states none: BT.601 in standard definition, else BT.709.
 inline AVColorSpace get_default_matrix(int width, int height) {
   return width < 1280 && height <= 576 ? AVCOL_SPC_SMPTE170M : AVCOL_SPC_BT709;

@@ -183,6 +183,8 @@ struct SourceLayout {
   std::optional<RemuxFormat> remux_format;
   /// The level of Dolby Vision 5 whose container has no configuration record; otherwise 0.
   int undeclared_dolby_vision_level = 0;
+  /// The container has a Dolby Vision record, but the video has no reference processing units of that profile.
+  bool has_false_dolby_vision_record = false;
   /// Both are sorted.
   std::vector<TimestampJump> timestamp_jumps;
   std::vector<RoundingThreshold> rounding_thresholds;
@@ -214,7 +216,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceLayout, start_s, end_s, fr
                                                 video_frames, tracks, timestamp_jumps, rounding_thresholds,
                                                 poster_file_index, font_file_indexes, remux_format,
                                                 has_false_presentation_times, video_headers, has_all_headers,
-                                                has_in_band_headers, late_streams, parts, undeclared_dolby_vision_level)
+                                                has_in_band_headers, late_streams, parts, undeclared_dolby_vision_level,
+                                                has_false_dolby_vision_record)
 
 /// The content of MediaIndex::container_state.
 struct ContainerState {

@@ -54,6 +54,9 @@ void StreamHeaders::update_from_packet(const AVCodecParameters& codec, const AVP
     const VideoBitstream bitstream(codec);
     bitstream.collect_parameter_sets(packet, units);
     x264_build = bitstream.find_x264_build(packet).value_or(x264_build);
+    if (const std::optional<std::size_t> position = bitstream.locate_preferred_transfer(packet)) {
+      preferred_transfer = packet.data[*position];
+    }
   } else if (has_program_config(codec, packet)) {
     std::string configuration = extract_extradata("aac_adtstoasc", AV_CODEC_ID_AAC, packet);
     if (get_changed_codec(packet)) {
@@ -95,7 +98,8 @@ void to_json(Json& json, const StreamHeaders& headers) {
           {"extradata", encode_base64(headers.extradata)},
           {"palette", encode_base64(headers.palette)},
           {"units", units},
-          {"x264_build", headers.x264_build}};
+          {"x264_build", headers.x264_build},
+          {"preferred_transfer", headers.preferred_transfer}};
 }
 
 void from_json(const Json& json, StreamHeaders& headers) {
@@ -103,7 +107,8 @@ void from_json(const Json& json, StreamHeaders& headers) {
   headers = {.offset = json.at("offset"),
              .extradata = decode_value(json.at("extradata")),
              .palette = decode_value(json.at("palette")),
-             .x264_build = json.at("x264_build")};
+             .x264_build = json.at("x264_build"),
+             .preferred_transfer = json.value("preferred_transfer", StreamHeaders().preferred_transfer)};
   std::ranges::transform(json.at("units"), std::back_inserter(headers.units), decode_value);
 }
 

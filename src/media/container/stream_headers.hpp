@@ -20,6 +20,8 @@ struct StreamHeaders {
   std::vector<std::string> units;
   /// FFmpeg's H.264 decoder works around the bugs of this version of x264; -1 if it is unknown.
   int x264_build = -1;
+  /// The value of the latest SEI message with alternative transfer characteristics.
+  int preferred_transfer = AVCOL_TRC_UNSPECIFIED;
 
   bool operator==(const StreamHeaders&) const = default;
 

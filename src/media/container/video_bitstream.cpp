@@ -265,6 +265,25 @@ std::optional<int> VideoBitstream::find_x264_build(const AVPacket& packet) const
   return std::nullopt;
 }
 
+std::optional<std::size_t> VideoBitstream::locate_preferred_transfer(const AVPacket& packet) const {
+  constexpr int avc_sei = 6;
+  constexpr int hevc_prefix_sei = 39;
+  constexpr int message_type = 147;
+  const bool is_avc = codec_.codec_id == AV_CODEC_ID_H264;
+  for (const std::string_view unit : split_packet(packet).value_or(Units())) {
+    const bool is_sei =
+        unit.size() > 2 && (is_avc ? (unit.front() & 31) == avc_sei : get_hevc_type(unit) == hevc_prefix_sei);
+    if (const auto payload = is_sei ? find_sei_payload(unit.substr(is_avc ? 1 : 2), message_type) : std::nullopt) {
+      // The type, the size and the value, between which emulation prevention inserts nothing.
+      if (const std::size_t offset = unit.find("\x93\1" + *payload);
+          offset != std::string_view::npos && payload->size() == 1) {
+        return unit.data() - get_packet_data(packet).data() + offset + 2;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 std::optional<std::string> VideoBitstream::read_configuration(const AVPacket& first_keyframe) const {
   if (!has_units()) {
     // `av1C` has 4 bytes before the optional sequence header. VP9 needs nothing.

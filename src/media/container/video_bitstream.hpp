@@ -47,6 +47,8 @@ class VideoBitstream {
   std::string find_dolby_vision_rpu(const AVPacket& packet) const;
   /// Returns the version that x264 has written into an SEI message of `packet`.
   std::optional<int> find_x264_build(const AVPacket& packet) const;
+  /// Returns the offset in `packet` of the value of an SEI message with alternative transfer characteristics.
+  std::optional<std::size_t> locate_preferred_transfer(const AVPacket& packet) const;
 
   /// Returns what a decoder needs before `first_keyframe`, in the form in which an encoder gives it to FFmpeg's muxer.
   /// Parameter sets that the header lacks are taken from that packet. The header's HDR metadata follows them. Returns

@@ -8,7 +8,7 @@ extern "C" {
 }
 
 #include "support/recording_reader.hpp"
-#include "unit/libav/test_film.hpp"
+#include "unit/libav/request_order.hpp"
 
 namespace playhead {
 namespace {
@@ -207,6 +207,7 @@ class FilmKindTest : public testing::TestWithParam<FilmKind> {
 TEST_P(FilmKindTest, SegmentsAreIdenticalAndJoinSeamlessly) {
   expect_reference_identity();
   expect_seek_identity();
+  expect_order_independence(film, 2, segments);
   expect_identity_without_simd();
   expect_every_frame_once();
   if (GetParam().recipe.audio_options != "-an") {

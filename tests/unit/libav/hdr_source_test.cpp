@@ -196,6 +196,21 @@ class HdrFilmTest : public testing::Test {
                                  file_name);
   }
 
+  void add_dolby_vision_record(const HdrKind& kind) const {
+    constexpr int level = 6;
+    const int flags = kind.dolby_vision_profile == 7 ? 0b111 : 0b101;
+    const std::string box =
+        encode_box(kind.dolby_vision_profile < 8 ? "dvcC" : "dvvC",
+                   "\1\0"s + encode_integer<2>(kind.dolby_vision_profile << 9 | level << 3 | flags) +
+                       encode_integer<1>(kind.compatibility_id << 4) + std::string(19, '\0'));
+    std::string content = read_file(workspace.get_path("film.mp4"));
+    for (const char* type : {"moov", "trak", "mdia", "minf", "stbl", "stsd", "hev1"}) {
+      const std::size_t offset = content.rfind(type) - 4;
+      content.replace(offset, 4, encode_integer<4>(parse_integer<4>(content, offset) + box.size()));
+    }
+    write_file(workspace.get_path("film.mp4"), content.insert(content.rfind("hvcC") - 4, box));
+  }
+
   FilmWorkspace workspace;
 
  private:
@@ -215,21 +230,6 @@ class HdrFilmTest : public testing::Test {
       frame_number += is_slice ? 1 : 0;
     }
     return stream;
-  }
-
-  void add_dolby_vision_record(const HdrKind& kind) const {
-    constexpr int level = 6;
-    const int flags = kind.dolby_vision_profile == 7 ? 0b111 : 0b101;
-    const std::string box =
-        encode_box(kind.dolby_vision_profile < 8 ? "dvcC" : "dvvC",
-                   "\1\0"s + encode_integer<2>(kind.dolby_vision_profile << 9 | level << 3 | flags) +
-                       encode_integer<1>(kind.compatibility_id << 4) + std::string(19, '\0'));
-    std::string content = read_file(workspace.get_path("film.mp4"));
-    for (const char* type : {"moov", "trak", "mdia", "minf", "stbl", "stsd", "hev1"}) {
-      const std::size_t offset = content.rfind(type) - 4;
-      content.replace(offset, 4, encode_integer<4>(parse_integer<4>(content, offset) + box.size()));
-    }
-    write_file(workspace.get_path("film.mp4"), content.insert(content.rfind("hvcC") - 4, box));
   }
 };
 
@@ -300,6 +300,23 @@ TEST_F(HdrFilmTest, DolbyVision5RefusesOnlyTranscodes) {
   EncodeMonitor monitor;
   EXPECT_THAT([&] { film.encode_segment(*film.open_encoder(), 0); }, throws_error(ErrorCode::unsupported_media));
   EXPECT_THAT([&] { film.open_encoder()->make_poster(monitor); }, throws_error(ErrorCode::unsupported_media));
+}
+
+TEST_F(HdrFilmTest, ARecordThatAConversionHasKeptIsIgnored) {
+  generate_films({.options = hevc});
+  add_dolby_vision_record({.dolby_vision_profile = 5});
+  // FFmpeg 5 copies the record to each output.
+  workspace.run_command(
+      "ffmpeg -v error -i film.mp4 -pix_fmt yuv420p -c:v libx264 -preset veryfast -g 48 h264.mkv "
+      "-c:v libaom-av1 -usage realtime -cpu-used 8 -g 48 av1.mkv");
+  for (const char* file_name : {"film.mp4", "h264.mkv", "av1.mkv"}) {
+    SCOPED_TRACE(file_name);
+    IndexedFilm film(workspace.get_path(file_name));
+    ASSERT_EQ(film.media.info.transcode_refusal, "");
+    EXPECT_EQ(describe_release(film.media.info).hdr, "");
+    EXPECT_TRUE(film.encode_segment(*film.open_encoder(), 0).contains(video_rendition));
+    EXPECT_THAT(film.join_segments(remux_film(film), source_rendition), Not(HasSubstr("dvcC")));
+  }
 }
 
 TEST_F(HdrFilmTest, WithoutARecordOnlyDolbyVision5RefusesTranscodes) {

@@ -10,6 +10,7 @@
 #include "core/child_process.hpp"
 #include "media/container/index/indexer.hpp"
 #include "media/container/scan/source_scan.hpp"
+#include "unit/libav/request_order.hpp"
 
 namespace playhead {
 namespace {
@@ -132,6 +133,7 @@ std::vector<RenditionBytes> IndexedFilm::play_through_and_seek() {
     }
     ++index;
   }
+  expect_order_independence(*this, 1, segments);
   return segments;
 }
 

@@ -56,7 +56,8 @@ struct IndexedFilm {
   /// Encodes the lowest video rendition with all audio and subtitle renditions, then any that this has omitted.
   RenditionBytes encode_segment(FilmEncoder& encoder, std::int64_t index) const;
   std::vector<RenditionBytes> play_through();
-  /// Also expects a new encoder, as after a seek, to give the same bytes for each segment.
+  /// Also expects a new encoder, as after a seek, to give the same bytes for each segment, and calls
+  /// expect_order_independence().
   std::vector<RenditionBytes> play_through_and_seek();
   /// Concatenates the init segment and `segments` of a rendition.
   std::string join_segments(const std::vector<RenditionBytes>& segments, const RenditionId& rendition) const;

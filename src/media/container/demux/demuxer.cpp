@@ -74,7 +74,7 @@ Demuxer::Demuxer(BlockCache& source, const SourceLayout& layout, std::optional<B
   }
   stream_count_ = static_cast<int>(get_format().nb_streams);
   video_stream_ = &select_video_stream(input_);
-  add_dolby_vision_record(*video_stream_, layout);
+  correct_dolby_vision_record(*video_stream_, layout);
   for (const AVStream* stream : get_streams()) {
     AVStream& copy = *avformat_new_stream(initial_streams_.get(), nullptr);
     check_libav_call(avcodec_parameters_copy(copy.codecpar, stream->codecpar), "copy the codec parameters");

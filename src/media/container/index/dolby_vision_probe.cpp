@@ -50,23 +50,47 @@ int compute_level(const AVCodecParameters& codec, double frames_per_second) {
   return 1 + static_cast<int>(std::ranges::lower_bound(pixel_rates, pixel_rate) - pixel_rates.begin());
 }
 
-}  // namespace
-
-void probe_dolby_vision(Demuxer& demuxer, SourceLayout& layout) {
-  AVStream& stream = *demuxer.get_streams()[demuxer.get_video_stream().index];
-  if (stream.codecpar->codec_id != AV_CODEC_ID_HEVC || find_side_data(stream, AV_PKT_DATA_DOVI_CONF) != nullptr) {
-    return;
+/// Returns the reference processing unit of `packet`, or for AV1 only its prefix. Other codecs have none that is used.
+std::string find_rpu(const AVCodecParameters& codec, const AVPacket& packet) {
+  // A metadata OBU of ITU-T T.35 with Dolby's provider code.
+  constexpr std::string_view av1_prefix("\x04\xB5\0\x3B\0\0\x08\0", 8);
+  if (codec.codec_id == AV_CODEC_ID_AV1) {
+    return std::string(get_packet_data(packet).find(av1_prefix) == std::string_view::npos ? "" : av1_prefix);
   }
+  return codec.codec_id == AV_CODEC_ID_HEVC ? VideoBitstream(codec).find_dolby_vision_rpu(packet) : "";
+}
+
+/// Returns the first result of find_rpu() for `packet_count` packets from the first keyframe on, or nothing.
+std::string read_first_rpu(Demuxer& demuxer, int packet_count) {
   demuxer.seek_to_start();
   Packet packet = demuxer.read_video_packet();
   while (packet && (packet->flags & AV_PKT_FLAG_KEY) == 0) {
     demuxer.get_source().trim();
     packet = demuxer.read_video_packet();
   }
-  if (packet && is_profile_5(VideoBitstream(*stream.codecpar).find_dolby_vision_rpu(*packet))) {
-    layout.undeclared_dolby_vision_level = compute_level(*stream.codecpar, layout.frames_per_second);
-    add_dolby_vision_record(stream, layout);
+  for (; packet; packet = --packet_count > 0 ? demuxer.read_video_packet() : nullptr) {
+    if (std::string rpu = find_rpu(*demuxer.get_video_stream().codecpar, *packet); !rpu.empty()) {
+      return rpu;
+    }
   }
+  return "";
+}
+
+}  // namespace
+
+void probe_dolby_vision(Demuxer& demuxer, SourceLayout& layout) {
+  AVStream& stream = *demuxer.get_streams()[demuxer.get_video_stream().index];
+  // Every frame of Dolby Vision has a unit, but the first frames may be damaged.
+  constexpr int confirming_packet_count = 8;
+  constexpr int av1_profile = 10;
+  const AVCodecID codec = stream.codecpar->codec_id;
+  if (const std::optional<int> profile = find_dolby_vision_profile(stream)) {
+    layout.has_false_dolby_vision_record = (*profile == av1_profile) != (codec == AV_CODEC_ID_AV1) ||
+                                           read_first_rpu(demuxer, confirming_packet_count).empty();
+  } else if (codec == AV_CODEC_ID_HEVC && is_profile_5(read_first_rpu(demuxer, 1))) {
+    layout.undeclared_dolby_vision_level = compute_level(*stream.codecpar, layout.frames_per_second);
+  }
+  correct_dolby_vision_record(stream, layout);
 }
 
 }  // namespace playhead

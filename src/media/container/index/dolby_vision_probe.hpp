@@ -4,8 +4,9 @@
 
 namespace playhead {
 
-/// If the video is Dolby Vision 5 by its first keyframe, and its container has no configuration record, sets
-/// `layout.undeclared_dolby_vision_level` and gives the stream of `demuxer` the record. `layout` must be measured.
+/// Lets the first frames decide whether the video is Dolby Vision: a container can lack the record of profile 5, or
+/// keep that of the film from which the video was converted. Stores the outcome in `layout`, which must be measured,
+/// and corrects the stream of `demuxer`.
 void probe_dolby_vision(Demuxer& demuxer, SourceLayout& layout);
 
 }  // namespace playhead

@@ -93,8 +93,9 @@ PictureFormat describe_picture(const AVStream& stream, const AVCodecContext& dec
   }
   // A decoder forgets the container's labels if the bitstream has none.
   const AVCodecParameters& container = *stream.codecpar;
-  if (!is_high_dynamic_range(decoder.color_trc) && is_high_dynamic_range(container.color_trc)) {
-    format.transfer = container.color_trc;
+  format.transfer = resolve_transfer(decoder.color_trc, container.color_trc);
+  if (!is_high_dynamic_range(decoder.color_trc) && is_high_dynamic_range(container.color_trc) &&
+      format.transfer == container.color_trc) {
     format.matrix = format.matrix == AVCOL_SPC_UNSPECIFIED ? container.color_space : format.matrix;
     format.primaries = format.primaries == AVCOL_PRI_UNSPECIFIED ? container.color_primaries : format.primaries;
   }
@@ -124,7 +125,7 @@ std::optional<PictureFormat> decode_picture(const AVStream& stream, const AVPack
       avcodec_receive_frame(decoder.get(), &frame) >= 0 && is_interlaced(frame)) {
     return std::nullopt;
   }
-  // Phones and TVs do not decode H.264 with 10 bits, and no player decodes it as Dolby Vision without a base layer.
+  // Phones and TVs do not decode H.264 with 10 bits.
   const bool is_h264 = decoder->codec_id == AV_CODEC_ID_H264;
   const bool has_supported_samples = decoder->pix_fmt == AV_PIX_FMT_YUV420P ||
                                      decoder->pix_fmt == AV_PIX_FMT_YUVJ420P ||
@@ -132,7 +133,7 @@ std::optional<PictureFormat> decode_picture(const AVStream& stream, const AVPack
   constexpr std::array matrices{AVCOL_SPC_BT709, AVCOL_SPC_BT470BG, AVCOL_SPC_SMPTE170M, AVCOL_SPC_BT2020_NCL};
   const PictureFormat format = describe_picture(stream, *decoder);
   const bool has_supported_colors =
-      needs_dolby_vision_decoder(stream) ? !is_h264 : std::ranges::count(matrices, format.matrix) > 0;
+      needs_dolby_vision_decoder(stream) || std::ranges::count(matrices, format.matrix) > 0;
   return has_supported_samples && has_supported_colors && format.width > 0 ? std::optional(format) : std::nullopt;
 }
 

@@ -111,9 +111,10 @@ std::vector<Rendition> list_video_renditions(Demuxer& demuxer) {
 HdrFormat probe_hdr_format(Demuxer& demuxer) {
   const AVStream& stream = demuxer.get_video_stream();
   const AVColorTransferCharacteristic stated = stream.codecpar->color_trc;
-  const CodecContext decoder = is_high_dynamic_range(stated) ? nullptr : decode_first_frame(demuxer);
+  const CodecContext decoder = decode_first_frame(demuxer);
   Rendition video;
-  describe_dynamic_range(stream, *Frame(av_frame_alloc()), {.transfer = decoder ? decoder->color_trc : stated}, video);
+  describe_dynamic_range(stream, *Frame(av_frame_alloc()),
+                         {.transfer = decoder ? resolve_transfer(decoder->color_trc, stated) : stated}, video);
   return video.get_hdr_format();
 }
 

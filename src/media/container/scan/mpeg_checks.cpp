@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "media/container/demux/transport_reader.hpp"
+#include "media/container/scan/moved_audio_check.hpp"
 #include "media/container/timing/timestamp_jumps.hpp"
 
 namespace playhead {
@@ -13,7 +13,6 @@ namespace {
 /// These keep the corrections within their size limit.
 constexpr std::size_t maximum_jump_count = 256;
 constexpr std::size_t maximum_part_end_count = 128;
-constexpr std::size_t maximum_audio_gap_count = 64;
 
 /// Returns nullopt if `packet` has no timestamp.
 std::optional<PacketRecord> make_record(const AVPacket& packet) {
@@ -134,94 +133,6 @@ class PartCheck final : public PacketCheck {
   std::multimap<double, std::int64_t> offsets_by_size_;
 };
 
-/// Finds the audio tracks that continue on another PID.
-class MovedAudioCheck final : public PacketCheck {
- public:
-  using PacketCheck::PacketCheck;
-
-  void add_video_packet(const AVPacket& packet) override {
-    video_time_s_ = get_packet_time_s(packet).value_or(video_time_s_);
-  }
-
-  void add_other_packet(const AVPacket& packet) override {
-    const std::optional<PacketRecord> record = make_record(packet);
-    if (record && context_.demuxer.get_stream(packet.stream_index).codecpar->codec_type == AVMEDIA_TYPE_AUDIO) {
-      PacketRecord& last = last_records_.try_emplace(packet.stream_index, *record).first->second;
-      double& last_video_time_s = last_video_times_s_.try_emplace(packet.stream_index, video_time_s_).first->second;
-      // A muxer can hold the last frames of a track that has stopped until the end of the file.
-      const bool is_stored_late = video_time_s_ > std::exchange(last_video_time_s, video_time_s_) + minimum_delay_s;
-      record_gap(std::exchange(last, *record), is_stored_late ? video_time_s_ : record->time_s);
-    }
-  }
-
-  void finish() override {
-    for (const auto& [stream_index, record] : last_records_) {
-      record_gap(record, video_time_s_);
-    }
-    // Several tracks that move together keep their order.
-    std::ranges::sort(gaps_, {},
-                      [](const PacketRecord& record) { return std::pair(record.stream_index, record.offset); });
-    for (const PacketRecord& record : gaps_) {
-      if (const std::optional<LateStream> successor = find_successor(record.offset)) {
-        context_.corrections.late_streams.push_back(*successor);
-      }
-    }
-  }
-
- private:
-  static constexpr double minimum_gap_s = 1.5;
-  static constexpr double minimum_delay_s = 5;
-  /// Holds over a second of any broadcast.
-  static constexpr std::int64_t search_size = 8 << 20;
-  /// A subtitle stream has fewer PES packets in the first `minimum_gap_s`.
-  static constexpr int minimum_packet_count = 3;
-
-  struct StreamStart {
-    TransportPacket packet;
-    int packet_count = 0;
-  };
-
-  void record_gap(const PacketRecord& last, double next_time_s) {
-    if (next_time_s > last.time_s + minimum_gap_s && last.time_s > context_.layout.start_s + minimum_gap_s &&
-        gaps_.size() < maximum_audio_gap_count) {
-      gaps_.push_back(last);
-    }
-  }
-
-  /// Returns the audio stream that begins when that of the PES packet at `offset` ends.
-  std::optional<LateStream> find_successor(std::int64_t offset) const {
-    std::int64_t packet_size = 0;
-    check_libav_call(av_opt_get_int(context_.demuxer.get_format().priv_data, "ts_packetsize", 0, &packet_size),
-                     "get ts_packetsize");
-    TransportReader reader(context_.demuxer.get_source(), packet_size, {offset - search_size, offset + search_size});
-    std::optional<TransportPacket> last;
-    std::map<int, StreamStart> starts;
-    while (const std::optional<TransportPacket> packet = reader.read_packet()) {
-      if (packet->time_s && !packet->begins_video()) {
-        last = packet->offset <= offset ? packet : last;
-        StreamStart& start = starts.try_emplace(packet->packet_id, *packet).first->second;
-        start.packet_count += *packet->time_s < *start.packet.time_s + minimum_gap_s ? 1 : 0;
-      }
-    }
-    for (const auto& [id, start] : starts) {
-      if (last && id != last->packet_id && start.packet_count >= minimum_packet_count &&
-          std::abs(*start.packet.time_s - *last->time_s) < minimum_gap_s &&
-          std::ranges::count(context_.corrections.late_streams, id, &LateStream::id) == 0) {
-        return LateStream{id, start.packet.offset, last->packet_id};
-      }
-    }
-    return std::nullopt;
-  }
-
-  double video_time_s_ = 0;
-  /// By stream index.
-  std::map<int, PacketRecord> last_records_;
-  /// The values of `video_time_s_` at those records.
-  std::map<int, double> last_video_times_s_;
-  /// The last record before each gap.
-  std::vector<PacketRecord> gaps_;
-};
-
 }  // namespace
 
 PacketChecks make_mpeg_checks(const ScanContext& context) {
@@ -232,7 +143,7 @@ PacketChecks make_mpeg_checks(const ScanContext& context) {
   }
   if (container == Container::mpegts) {
     checks.push_back(std::make_unique<PartCheck>(context));
-    checks.push_back(std::make_unique<MovedAudioCheck>(context));
+    checks.push_back(make_moved_audio_check(context));
   }
   return checks;
 }

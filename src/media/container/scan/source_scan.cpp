@@ -5,6 +5,7 @@
 #include "media/container/index/late_streams.hpp"
 #include "media/container/scan/audio_checks.hpp"
 #include "media/container/scan/packet_checks.hpp"
+#include "media/container/scan/time_coverage.hpp"
 
 namespace playhead {
 namespace {
@@ -28,9 +29,38 @@ Json describe_index(const MediaIndex& index) {
   return {info, timeline.cuts ? Json(*timeline.cuts) : Json(), parse_container_state(index.container_state).layout};
 }
 
+/// How much of the film's own file an index plays.
+struct PlayedContent {
+  double video_duration_s = 0;
+  /// The sum over the tracks.
+  double audio_duration_s = 0;
+  std::int64_t audio_track_count = 0;
+  std::int64_t subtitle_track_count = 0;
+  std::int64_t jump_count = 0;
+
+  /// Audio that has moved to another PID joins its track, so only the duration of the sound must stay.
+  bool lacks_content_of(const PlayedContent& previous) const {
+    // Each range between two jumps can lose a slot at either end when it is shifted.
+    const double tolerance_s = 2 * TimeCoverage::slot_duration_s * static_cast<double>(1 + jump_count);
+    return video_duration_s < previous.video_duration_s - tolerance_s ||
+           audio_duration_s <
+               previous.audio_duration_s - tolerance_s * static_cast<double>(previous.audio_track_count) ||
+           subtitle_track_count < previous.subtitle_track_count;
+  }
+};
+
+/// The outcome of a scan of one kind of file. `result.corrections` is not set.
+struct Findings {
+  IndexCorrections corrections;
+  ScanResult result;
+  /// The tracks of audio files are numbered from here on.
+  std::int64_t embedded_track_count = 0;
+};
+
 /// Reads the film's own file once, and adds to `corrections` where it contradicts `index`. Adds its bit rates to
 /// `result`.
-void check_index(SourceReader& film, const MediaIndex& index, IndexCorrections& corrections, ScanResult& result) {
+PlayedContent check_index(SourceReader& film, const MediaIndex& index, IndexCorrections& corrections,
+                          ScanResult& result) {
   ContainerState state = parse_container_state(index.container_state);
   BlockCache cache(film, std::move(state.header_blocks));
   cache.set_sequential();
@@ -43,8 +73,12 @@ void check_index(SourceReader& film, const MediaIndex& index, IndexCorrections& 
   const PacketChecks checks = make_packet_checks(context);
   demuxer.seek_to_start();
   std::int64_t offset = 0;
+  std::vector coverages(demuxer.get_streams().size(), TimeCoverage(state.layout));
   while (const Packet packet = demuxer.read_packet()) {
     packet->pos = offset = packet->pos >= 0 ? packet->pos : offset;
+    if (packet->stream_index < std::ssize(coverages)) {
+      coverages[packet->stream_index].add_packet(*packet);
+    }
     for (const std::unique_ptr<PacketCheck>& check : checks) {
       if (packet->size > 0 && packet->stream_index == demuxer.get_video_stream().index) {
         check->add_video_packet(*packet);
@@ -55,6 +89,17 @@ void check_index(SourceReader& film, const MediaIndex& index, IndexCorrections& 
   }
   std::ranges::for_each(checks, &PacketCheck::finish);
   check_indexed_audio(demuxer, context);
+
+  PlayedContent content{.video_duration_s = coverages.at(demuxer.get_video_stream().index).measure_duration_s(),
+                        .jump_count = std::ssize(state.layout.timestamp_jumps)};
+  for (const Rendition& rendition : index.info.renditions) {
+    if (rendition.kind == RenditionKind::audio) {
+      content.audio_duration_s += coverages.at(state.layout.get_track(rendition).stream_index).measure_duration_s();
+      ++content.audio_track_count;
+    }
+    content.subtitle_track_count += rendition.kind == RenditionKind::subtitles ? 1 : 0;
+  }
+  return content;
 }
 
 /// Returns the index of `film` with `corrections`, but keeps the false keyframes of `previous` if without the new ones
@@ -69,39 +114,90 @@ MediaIndex build_corrected_index(SourceReader& film, const IndexCorrections& pre
   return index;
 }
 
+/// Starts from the sampled index, so that the findings depend only on the file, and replace wrong earlier ones.
+Findings scan_film_file(SourceReader& film, std::size_t maximum_size) {
+  IndexCorrections candidate;
+  MediaIndex index = build_media_index(film);
+  Findings accepted;
+  PlayedContent accepted_content;
+  for (int pass = 1;; ++pass) {
+    IndexCorrections found = candidate;
+    ScanResult result;
+    const PlayedContent content = check_index(film, index, found, result);
+    if (content.lacks_content_of(accepted_content)) {
+      return accepted;
+    }
+    // No check depends on these, and workers rely on them even if the other findings are dropped.
+    candidate.damaged_audio_tracks = found.damaged_audio_tracks;
+    accepted = {candidate, std::move(result), content.audio_track_count};
+    accepted_content = content;
+    if (found == candidate || pass == maximum_pass_count || format_corrections(found).size() > maximum_size) {
+      return accepted;
+    }
+    MediaIndex corrected = build_corrected_index(film, candidate, found);
+    if (describe_index(corrected) == describe_index(index)) {
+      return accepted;
+    }
+    candidate = std::move(found);
+    index = std::move(corrected);
+  }
+}
+
+/// `index` has been made with `previous`, and so does not show what those have corrected.
+Findings scan_audio_files(SourceReader& source, const MediaIndex& index, const IndexCorrections& previous) {
+  Findings findings{.corrections = {.variable_rate_file_indexes = previous.variable_rate_file_indexes}};
+  IndexCorrections& corrections = findings.corrections;
+  const SourceLayout layout = parse_container_state(index.container_state).layout;
+  for (const auto& [id, track] : layout.tracks) {
+    if (!track.audio_file) {
+      findings.embedded_track_count += index.info.get_rendition(id).kind == RenditionKind::audio ? 1 : 0;
+      continue;
+    }
+    if (has_unindexed_rate_change(source, track)) {
+      corrections.variable_rate_file_indexes.insert(track.file_index.value());
+    }
+    if (const auto found = previous.audio_format_times_s.find(id.value); found != previous.audio_format_times_s.end()) {
+      corrections.audio_format_times_s.insert(*found);
+    }
+  }
+  check_audio_files(source, index, corrections, findings.result);
+  return findings;
+}
+
+/// Adds `files` to `film`, whose index may number the tracks of audio files differently.
+void merge_findings(Findings& film, const Findings& files) {
+  const auto renumber_track = [&](const std::string& id) {
+    const std::size_t begin = id.find('-') + 1;
+    std::size_t digit_count = 0;
+    const std::int64_t number = std::stol(id.substr(begin), &digit_count);
+    return std::string(id).replace(begin, digit_count,
+                                   std::to_string(number + film.embedded_track_count - files.embedded_track_count));
+  };
+  film.corrections.variable_rate_file_indexes = files.corrections.variable_rate_file_indexes;
+  for (const std::string& id : files.corrections.damaged_audio_tracks) {
+    film.corrections.damaged_audio_tracks.insert(renumber_track(id));
+  }
+  for (const auto& [id, time_s] : files.corrections.audio_format_times_s) {
+    film.corrections.audio_format_times_s[renumber_track(id)] = time_s;
+  }
+  for (const auto& [id, rates] : files.result.audio_bit_rates) {
+    film.result.audio_bit_rates[renumber_track(id)] = rates;
+  }
+}
+
 }  // namespace
 
 ScanResult scan_source(SourceReader& source, const MediaIndex& index, const std::string& corrections) {
-  IndexCorrections accepted = parse_index_corrections(corrections);
-  for (const auto& [id, track] : parse_container_state(index.container_state).layout.tracks) {
-    if (track.audio_file && has_unindexed_rate_change(source, track)) {
-      accepted.variable_rate_file_indexes.insert(track.file_index.value());
-    }
-  }
-  ScanResult audio_file_result;
-  check_audio_files(source, index, accepted, audio_file_result);
-
+  const IndexCorrections previous = parse_index_corrections(corrections);
+  const Findings file_findings = scan_audio_files(source, index, previous);
   // The files beside the film affect nothing that the passes check.
   SourceSlice film(source, {0, index.get_film_size()});
-  MediaIndex film_index = build_media_index(film, corrections);
-  for (int pass = 1;; ++pass) {
-    IndexCorrections found = accepted;
-    ScanResult result = audio_file_result;
-    check_index(film, film_index, found, result);
-    // No check depends on these, and workers rely on them even if the other findings are dropped.
-    accepted.damaged_audio_tracks = found.damaged_audio_tracks;
-    result.corrections = format_corrections(accepted);
-    if (found == accepted || pass == maximum_pass_count ||
-        format_corrections(found).size() > maximum_corrections_size) {
-      return result;
-    }
-    MediaIndex corrected = build_corrected_index(film, accepted, found);
-    if (describe_index(corrected) == describe_index(film_index)) {
-      return result;
-    }
-    accepted = std::move(found);
-    film_index = std::move(corrected);
-  }
+  Findings findings =
+      scan_film_file(film, maximum_corrections_size - format_corrections(file_findings.corrections).size());
+  merge_findings(findings, file_findings);
+  findings.result.corrections =
+      findings.corrections == previous ? corrections : format_corrections(findings.corrections);
+  return findings.result;
 }
 
 }  // namespace playhead

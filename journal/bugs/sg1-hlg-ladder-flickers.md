@@ -1,0 +1,8 @@
+# SG1: HLG by an SEI message flickers in the ladder
+
+- **Found by** the segments tester (a model).
+- **Symptom:** One frame in four of such H.264 was tone-mapped, and served segments differed from the reference.
+- **Cause:** libavcodec keeps the message per frame thread, and skipped packets of the pre-roll change the thread that a frame gets.
+- **Fix:** `VideoDecoder` voids the message in the packet and labels each frame itself. The index has the first keyframe's value for encoders that send it once.
+- **Test:** `picture_labels_test.cpp`, `request_order_test.cpp`.
+- **Cost:** Each packet's NAL units are listed once more. Profile revision 22.
