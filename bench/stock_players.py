@@ -67,7 +67,9 @@ class Mpv:
         return reply.get("data")
 
     def _wait_for_picture(self) -> None:
-        event = next(message for message in self._messages if message.get("event") in ("playback-restart", "end-file"))
+        # A playlist ends with the reason "redirect" once mpv has read its entries.
+        messages = (message for message in self._messages if message.get("reason") != "redirect")
+        event = next(message for message in messages if message.get("event") in ("playback-restart", "end-file"))
         if event["event"] == "end-file":
             raise RuntimeError(f"mpv stopped playing: {event}\n{self._process.read_log()[-2000:]}")
 

@@ -121,6 +121,16 @@ def test_vlc_browses_the_tree_and_starts_at_the_position(series_host, member, ca
     assert {event["film"] for event in series_host.list_events("viewing_opened", member=member)} == {film_id}
 
 
+def test_mpv_continues_a_film_at_its_position(series_host, call_as_member, tmp_path):
+    url = call_as_member(series_host, "POST", "/v1/me/devices")["url"]
+    path = f"/v1/me/films/{series_host.call_api('GET', '/v1/films')['films'][1]['film_id']}"
+    call_as_member(series_host, "PUT", path, json={"position_s": 200})
+    with closing(Mpv(tmp_path, [])) as mpv:
+        mpv.open_url(f"{url}Continue%20watching/", 0)
+        wait_until(lambda: call_as_member(series_host, "GET", path)["position_s"] != 200, "the link's position")
+    assert call_as_member(series_host, "GET", path)["position_s"] > 190
+
+
 @pytest.mark.parametrize("link_name", ["original", "source.m3u8"])
 def test_film_stopped_in_mpv_resumes_at_another_host_after_a_crash(
     environment, small_film, member, call_as_member, link_name

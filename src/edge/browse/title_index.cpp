@@ -7,6 +7,9 @@
 namespace playhead {
 namespace {
 
+/// The page does not resume an earlier position.
+constexpr double min_resumed_position_s = 5;
+
 /// Leaves room for a suffix and an extension within the 255 bytes of a file's name.
 constexpr std::size_t max_file_name_size = 200;
 
@@ -240,7 +243,18 @@ std::vector<const TitleIndex::Title*> TitleIndex::select_titles(const Selection&
 std::vector<const TitleIndex::Film*> TitleIndex::list_unfinished_films(const MemberProgress& progress) const {
   std::vector<const Film*> unfinished;
   std::set<const Series*> decided_series;
-  for (const FilmId& id : progress.list_played_films()) {
+  // An episode that was only opened does not say where the member is in its series, so it comes last.
+  const auto is_only_opened = [&](const FilmId& id) {
+    const Film* film = find_film(id);
+    const double position_s = progress.get_position_s(id);
+    return film != nullptr && film->series != nullptr && position_s > 0 && position_s <= min_resumed_position_s;
+  };
+  std::vector<FilmId> played;
+  std::vector<FilmId> opened;
+  std::ranges::partition_copy(progress.list_played_films(), std::back_inserter(opened), std::back_inserter(played),
+                              is_only_opened);
+  std::ranges::move(opened, std::back_inserter(played));
+  for (const FilmId& id : played) {
     const Film* film = find_film(id);
     if (film == nullptr || !film->is_ready ||
         (film->series != nullptr && !decided_series.insert(film->series).second)) {

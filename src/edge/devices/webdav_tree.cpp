@@ -4,6 +4,8 @@
 
 #include <fmt/chrono.h>
 
+#include "media/link_variants.hpp"
+
 namespace playhead {
 namespace {
 
@@ -155,20 +157,29 @@ Task<WebDavTree::Node> WebDavTree::find_node(const DeviceRequest& request, const
   });
 }
 
-/// Kodi and VLC read the file as a playlist, which can name the member's position. Infuse takes only a URL.
+/// Kodi and VLC read the file as a playlist, which can name the member's position. Infuse takes only a URL. mpv takes a
+/// position only from a plain link, and cannot rewind before it, so it gets one only to continue a film.
 Task<HttpResponse> WebDavTree::get_link_file(const DeviceRequest& request, const Film& film) {
   const PlayerTraits player = identify_player(request.api.http);
   if (!player.reads_start_from_link_file && !player.is_mpv) {
     co_return HttpResponse{200, {{"Content-Type", "text/plain"}}, Bytes(make_plain_link_file(request, film.id))};
   }
-  const std::optional<MemberProgress> progress = co_await browser_.try_read_progress(request.api.claims);
+  double position_s = 0;
+  if (!player.is_mpv || get_path(request).front() == unfinished_directory.file_name) {
+    // Playing from 0 would replace a position that is only unknown.
+    position_s = (co_await browser_.read_progress(request.api.claims)).get_position_s(film.id);
+  }
   const auto record = catalogue_.find_film(film.id);
   if (!record) {
     throw make_missing_film_error(film.id);
   }
-  std::string text =
-      format_link_file(film.title, request.make_play_url(film.id, request.device.rendition),
-                       progress ? progress->get_position_s(film.id) : 0, record->info.timeline.get_duration_s());
+  std::string url = request.make_play_url(film.id, request.device.rendition);
+  if (player.is_mpv && position_s > 0) {
+    const bool is_original = request.device.rendition == original_rendition.value;
+    url = fmt::format("{}?start_ms={}", is_original ? request.make_play_url(film.id, auto_rendition.value) : url,
+                      std::lround(std::exchange(position_s, 0) * 1000));
+  }
+  std::string text = format_link_file(film.title, url, position_s, record->info.timeline.get_duration_s());
   co_return HttpResponse{200, {{"Content-Type", "audio/x-mpegurl"}}, Bytes(std::move(text))};
 }
 

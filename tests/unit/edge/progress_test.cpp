@@ -218,6 +218,16 @@ TEST_F(ProgressTest, ContinueWatchingHasOneEpisodeOfASeriesAndTheLatestFirst) {
   EXPECT_THAT(list_titles("/v1/me/continue"), ElementsAre("film"));
 }
 
+TEST_F(ProgressTest, AnEpisodeThatWasOnlyOpenedDoesNotMoveItsSeries) {
+  start_hosts(1);
+  add_series();
+  set_progress("e10", {{"position_s", 200}});
+  set_progress("e1", {{"position_s", 1}});
+  EXPECT_THAT(list_titles("/v1/me/continue"), ElementsAre("Show S01E10"));
+  set_progress("e1", {{"position_s", 30}});
+  EXPECT_THAT(list_titles("/v1/me/continue"), ElementsAre("Show S01E1"));
+}
+
 TEST_F(ProgressTest, ATokenForOneFilmListsOnlyThat) {
   start_hosts(1);
   add_series();

@@ -95,6 +95,10 @@ const REOPEN_TIMEOUT_MS = 5000;
 /** At most this many statements are sent within the window below, which is half of a host's limit. */
 const MAX_STATEMENT_COUNT = 5;
 const STATEMENT_WINDOW_MS = 100;
+/** A host takes a statement that is this close to the previous one for a heartbeat. */
+const HEARTBEAT_TOLERANCE_S = 1;
+/** After a longer outage or sleep, the member may have watched on elsewhere. */
+const MAX_UNDELIVERED_MS = 5 * 60_000;
 
 /** The limits on an open viewing's statements and held requests pass by themselves. */
 function isTransient({ code, body }: PlayheadError): boolean {
@@ -121,6 +125,8 @@ export class Viewing {
   #opened?: OpenedViewing;
   #hasTimeline = false;
   #hasPlayed = false;
+  /** The latest acknowledged statement. Unlike performance.now(), the wall clock runs while the device sleeps. */
+  #delivered?: { positionS: number; unixTimeMs: number };
   #jumpCount = 0;
   #sequence = 0;
   #lastSeekAtMs = -Infinity;
@@ -412,6 +418,7 @@ export class Viewing {
       void this.#heldRequests.releaseIfLate(reply);
     }
     opened.restateToken = (await reply).restate_token;
+    this.#delivered = { positionS: body.position_s, unixTimeMs: Date.now() };
     if (url !== opened.activeUrl) {
       opened.activeUrl = url;
       this.#abortRequests();
@@ -426,6 +433,16 @@ export class Viewing {
       const message = "the film has changed since the previous viewing";
       throw new PlayheadError({ error: "viewing_closed", retryable: false, message, reason: PROFILE_CHANGED });
     }
+  }
+
+  #hasUndeliveredPause(): boolean {
+    const { state, position_s } = this.#options.getPlayhead();
+    return (
+      state === "paused" &&
+      this.#delivered !== undefined &&
+      Math.abs(position_s - this.#delivered.positionS) > HEARTBEAT_TOLERANCE_S &&
+      Date.now() - this.#delivered.unixTimeMs < MAX_UNDELIVERED_MS
+    );
   }
 
   async #openViewing(): Promise<void> {
@@ -453,8 +470,10 @@ export class Viewing {
     }
     if (reply) {
       const baseUrls = reply.base_urls;
-      this.#opened = { baseUrls, activeUrl: baseUrls[0], generationOffset: reply.generation - jumpCount };
-      this.#isStatementDue ||= state !== "waiting";
+      // The fleet does not record where a viewing opens, but it records a seek to there.
+      const seekCount = this.#hasUndeliveredPause() ? 1 : 0;
+      this.#opened = { baseUrls, activeUrl: baseUrls[0], generationOffset: reply.generation + seekCount - jumpCount };
+      this.#isStatementDue ||= state !== "waiting" || seekCount > 0;
       this.#abortRequests();
       this.#hasTimeline = true;
       onOpened(reply);

@@ -13,7 +13,7 @@ import "./cards.css";
 
 const STATE_ICONS = { ready: Play, indexing: Hourglass, failed: CircleAlert };
 
-/** The film that the member chose last. Its page starts from this copy, which saves a round trip. */
+/** The film that the member chose last. Its page opens the viewing from this copy, which saves a round trip. */
 export const ChosenFilmContext = createContext<{ film?: FilmItem; filmId?: string }>({});
 
 function Poster(props: { filmId: string; path?: string; icon: LucideIcon; children?: ComponentChildren }): JSX.Element {

@@ -3,6 +3,7 @@ import type { JSX } from "preact";
 import { useEffect, useState } from "preact/hooks";
 
 import type { PlayheadError, WaitStatus } from "../../library/index.js";
+import { formatTime } from "../shared/format.js";
 import { startPlayback, type Playback } from "./actions.js";
 import { DAMAGE_TEXTS, describeError, describeWait, PLAIN_SUBTITLES_TEXT } from "./messages.js";
 
@@ -30,6 +31,15 @@ export function FailureNotice({ error, onRetry }: { error: PlayheadError; onRetr
         <summary>Details</summary>
         {error.message}
       </details>
+    </div>
+  );
+}
+
+export function UnknownProgressNotice({ positionS, confirm }: { positionS: number; confirm: () => void }): JSX.Element {
+  return (
+    <div class="failure">
+      <p>Your position in this film cannot be read just now. The film starts as soon as it can.</p>
+      <button onClick={confirm}>Play from {formatTime(positionS)} and replace it</button>
     </div>
   );
 }

@@ -5,7 +5,7 @@ import type { ReadyFilm } from "../../library/index.js";
 import { useWindowEvent } from "../shared/hooks.js";
 import { toggleFullscreen, togglePlayback } from "./actions.js";
 import { Controls } from "./controls.js";
-import { FailureNotice, PlaybackNotice } from "./notices.js";
+import { FailureNotice, PlaybackNotice, UnknownProgressNotice } from "./notices.js";
 import { useRaisedCues } from "./raised_cues.js";
 import { handleShortcut } from "./shortcuts.js";
 import type { PlaybackResult } from "./use_playback.js";
@@ -33,7 +33,8 @@ interface StageProps extends PlaybackResult {
 }
 
 /** The video with its controls and notices. */
-export function Stage({ film, playback, failure, hasRendererFailed, onVideo, onRetry }: StageProps): JSX.Element {
+export function Stage(props: StageProps): JSX.Element {
+  const { film, playback, failure, hasRendererFailed, unknownProgress, onVideo, onRetry } = props;
   const [isIdle, recordActivity] = useIdleState();
   const isTabbing = useRef(false);
   const handleKey = (event: KeyboardEvent): void => {
@@ -95,6 +96,8 @@ export function Stage({ film, playback, failure, hasRendererFailed, onVideo, onR
       <div class="notice" role="status">
         {failure ? (
           <FailureNotice error={failure} onRetry={onRetry} />
+        ) : unknownProgress ? (
+          <UnknownProgressNotice {...unknownProgress} />
         ) : (
           playback && <PlaybackNotice playback={playback} hasRendererFailed={hasRendererFailed} />
         )}

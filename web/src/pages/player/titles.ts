@@ -16,7 +16,8 @@ export type FilmItem = Film & {
   audio_track?: string | null;
   /** A track's id, or "off". */
   subtitle_track?: string | null;
-  /** Only in the reply for one film. */
+  /** These are only in the reply for one film. */
+  is_progress_known?: boolean;
   next_episode?: FilmItem | null;
 };
 

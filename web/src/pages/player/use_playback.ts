@@ -5,6 +5,7 @@ import { SessionContext } from "../shared/resource.js";
 import { getResumeRange, startPlayback, type Playback } from "./actions.js";
 import { loadResumePosition, loadTrackSelection, saveProgress } from "./resume.js";
 import type { FilmItem } from "./titles.js";
+import { useStartingProgress } from "./use_starting_progress.js";
 
 export interface PlaybackResult {
   playback?: Playback;
@@ -13,6 +14,8 @@ export interface PlaybackResult {
   hasRendererFailed?: boolean;
   /** How many choices of tracks the fleet has stored. */
   savedChoiceCount?: number;
+  /** Set while the member's position is unknown. Playback begins at `positionS` if they call `confirm`. */
+  unknownProgress?: { positionS: number; confirm: () => void };
 }
 
 const RENDERER_NOTICE_MS = 8000;
@@ -23,7 +26,9 @@ const createAssRenderer: AssRendererFactory = async (...parameters) => {
 };
 
 /** Plays `film` in `video` from where the member left it, and keeps the member's progress. */
-export function usePlayback(film: FilmItem & ReadyFilm, video: HTMLVideoElement | null): PlaybackResult {
+export function usePlayback(listed: FilmItem & ReadyFilm, video: HTMLVideoElement | null): PlaybackResult {
+  // The viewing opens while the position is read, which is nearly always the listed one.
+  const { film, isConfirmed, confirm } = useStartingProgress(listed);
   const session = useContext(SessionContext);
   const { fleet, token } = session;
   const [savedChoiceCount, setSavedChoiceCount] = useState(0);
@@ -65,9 +70,14 @@ export function usePlayback(film: FilmItem & ReadyFilm, video: HTMLVideoElement 
     };
     player.addEventListener("change", updateResult);
     video.onvolumechange = updateResult;
-    startPlayback({ video });
     updateResult();
     return () => player.destroy();
   }, [video, film, fleet]);
-  return { ...result, hasRendererFailed, savedChoiceCount };
+  useLayoutEffect(
+    () => (video && isConfirmed ? startPlayback({ video }) : undefined),
+    [video, film, fleet, isConfirmed],
+  );
+  return isConfirmed
+    ? { ...result, hasRendererFailed, savedChoiceCount }
+    : { failure: result.failure, unknownProgress: confirm && { positionS: loadResumePosition(token, film), confirm } };
 }
