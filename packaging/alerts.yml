@@ -45,7 +45,7 @@ groups:
         expr: max(playhead_cluster_lost_hosts) > 0
         for: 1m
         annotations:
-          summary: "{{ $value }} hosts left the fleet without draining"
+          summary: "{{ $value }} hosts left the fleet without being retired"
           description: Start them again, or run `playhead status --forget HOST:PORT` for one that will not return.
 
       - alert: PlayheadHostUnreachable

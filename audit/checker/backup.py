@@ -7,7 +7,7 @@ from audit.checker.access import find_publication_time, list_revocations
 from audit.checker.durability import Losses, get_library_copy_count
 from audit.checker.history import History, Violation
 from audit.checker.library import SourceCopyCounts, list_source_reports
-from audit.checker.member_state import find_only_host, is_device_lost, list_restored_requests
+from audit.checker.member_state import is_device_lost, list_restored_requests
 from audit.records import CHUNK_PROFILE, Json, StoredFile
 
 # From the end of a fault until the commands must work again.
@@ -26,9 +26,7 @@ def check_uploads(history: History) -> Iterator[Violation]:
         first, second = film["commands"]
         if first["output"] != second["output"]:
             yield Violation("upload_duplicated", film)
-        # Hosts that drain do not count towards the fleet's size.
-        copy_count = 1 if find_only_host(history, first["end"])[0] else get_library_copy_count(history)
-        if counts.measure_age_s(film["film"], copy_count, first["end"]) == math.inf:
+        if counts.measure_age_s(film["film"], get_library_copy_count(history), first["end"]) == math.inf:
             yield Violation("upload_not_kept", film)
         for failure in first["failures"] + second["failures"]:
             # The exit code 2 says that the film is unplayable.

@@ -218,6 +218,9 @@ class Catalogue {
   }
   /// Like find_film(), but also finds a film that another host has only just added.
   virtual Task<std::shared_ptr<const FilmRecord>> fetch_film(FilmId film) = 0;
+  /// Returns once the replica has every command for the film that etcd had confirmed before the call. No peer stands in
+  /// for etcd, so a deletion may rest on it. Throws ErrorCode::catalogue_unavailable.
+  virtual Task<> refresh_entry(FilmId film) = 0;
   virtual Task<TorrentDescription> load_torrent(FilmId film) = 0;
   /// Returns whether `torrent`, which load_torrent() has just returned, only stands in for unreachable metainfo.
   virtual bool is_magnet_fallback(const FilmId& /*film*/, const TorrentDescription& /*torrent*/) const { return false; }

@@ -50,6 +50,7 @@ class FilmCatalogue : public Catalogue {
   std::vector<FilmId> list_removed_films() const override;
   std::shared_ptr<const FilmEntry> find_entry(const FilmId& film) const override;
   Task<std::shared_ptr<const FilmRecord>> fetch_film(FilmId film) override;
+  Task<> refresh_entry(FilmId film) override;
   Task<TorrentDescription> load_torrent(FilmId film) override;
   bool is_magnet_fallback(const FilmId& film, const TorrentDescription& torrent) const override;
   Task<> add_film(FilmRecord record, TorrentDescription torrent) override;
@@ -94,7 +95,6 @@ class FilmCatalogue : public Catalogue {
   Task<> merge_stored_torrent(FilmId film, std::string digest);
   Task<std::string> choose_fleet_id();
   Task<> save_torrent_again(FilmId film);
-  Task<> refresh_entry(FilmId film);
   Task<> merge_foreign_entry(FilmId film, FilmEntry entry);
 
   ReplicationContext context_;

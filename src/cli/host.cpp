@@ -326,7 +326,7 @@ class Host {
               config_.edge, [this] { return coordination_.describe_placement(); }, [this] { return describe_host(); },
               std::bind_front(&FilmSourceManager::read_stored, &source_manager_),
               StateFiles(storage_.get_disk(), config_.data_directory),
-              std::bind_front(&Cluster::begin_drain, &cluster_), &source_manager_.get_transfer(),
+              std::bind_front(&Cluster::begin_retirement, &cluster_), &source_manager_.get_transfer(),
               &source_manager_.get_posters()}};
 };
 

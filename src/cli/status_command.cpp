@@ -38,7 +38,7 @@ void add_location_column(const Json& hosts, Table& table) {
 /// The fleet's list has only registered hosts.
 Json list_hosts_with_lost_ones(const ApiCommand& command, const Json& health) {
   Json hosts = command.fetch_list("hosts");
-  const Error cause(ErrorCode::host_unreachable, "it left the fleet without draining");
+  const Error cause(ErrorCode::host_unreachable, "it left the fleet without being retired");
   for (const Json& host : health.value("lost_hosts", Json::array())) {
     hosts.push_back({{"host", host}, {"is_lost", true}, {"error", cause.to_json()}});
   }

@@ -36,6 +36,8 @@ struct HostInfo {
   std::int64_t quota_bytes = 0;
   /// "disk", "cpu" or "network" while that resource is much slower than on other hosts; otherwise empty.
   std::string slow_resource;
+  /// An operator has retired the host, so the fleet shrinks when it leaves. It implies `is_draining`.
+  bool is_retiring = false;
 
   bool is_labelled() const { return !site.empty() || !rack.empty(); }
   /// Whether films, runs and viewers go to other hosts while there are any.
@@ -44,7 +46,8 @@ struct HostInfo {
   bool operator==(const HostInfo&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostInfo, id, public_url, profile, is_draining, is_sick, fleet_version,
-                                                interface_addresses, is_new, site, rack, quota_bytes, slow_resource)
+                                                interface_addresses, is_new, site, rack, quota_bytes, slow_resource,
+                                                is_retiring)
 
 /// An empty predicate accepts every host.
 using HostPredicate = std::function<bool(const HostInfo&)>;

@@ -9,11 +9,15 @@ void HostSummary::add_host(const HostInfo& host) {
   if (host.is_draining) {
     draining_hosts_.insert(host.id);
   }
+  if (host.is_retiring) {
+    retiring_hosts_.insert(host.id);
+  }
 }
 
 void HostSummary::remove_host(const HostInfo& host) {
   adjust_counts(host, -1);
   draining_hosts_.erase(host.id);
+  retiring_hosts_.erase(host.id);
 }
 
 std::size_t HostSummary::count_site_hosts(const std::string& site) const {

@@ -18,6 +18,7 @@ class HostSummary {
   /// No count is 0.
   const std::map<ProfileId, std::size_t>& get_profile_counts() const { return profile_counts_; }
   const std::set<HostId>& get_draining_hosts() const { return draining_hosts_; }
+  const std::set<HostId>& get_retiring_hosts() const { return retiring_hosts_; }
   /// Returns whether `origin` is serialize_origin() of a host's public URL.
   bool has_origin(const std::string& origin) const { return origin_counts_.contains(origin); }
   /// Returns whether a host has an earlier HostInfo::fleet_version than this release.
@@ -33,6 +34,7 @@ class HostSummary {
   std::map<std::string, std::size_t> origin_counts_;
   std::map<int, std::size_t> version_counts_;
   std::set<HostId> draining_hosts_;
+  std::set<HostId> retiring_hosts_;
 };
 
 }  // namespace playhead

@@ -37,8 +37,10 @@ class Membership {
   /// The sites that have lost most of their hosts at once, and whose data is therefore not copied again yet.
   virtual const std::set<std::string>& get_silent_sites() const = 0;
 
-  /// The hosts that this process has seen leave the fleet without draining, until they return or are forgotten.
+  /// The hosts that have left without being retired, until they return or are forgotten.
   virtual const std::set<HostId>& get_lost_hosts() const = 0;
+  /// Returns whether `host` is lost, and has drained before it left.
+  virtual bool is_stopped(const HostId& host) const = 0;
   virtual void forget_lost_host(const HostId& host) = 0;
   /// Returns whether `host` is lost or retired, or this host has yet to learn which hosts are.
   virtual bool may_be_former_host(const HostId& host) const { return get_lost_hosts().contains(host); }

@@ -239,6 +239,11 @@ Task<> Cluster::begin_drain() {
   }
 }
 
+Task<> Cluster::begin_retirement() {
+  parts_->hosts.mark_retiring();
+  return begin_drain();
+}
+
 Task<> Cluster::leave() {
   if (!parts_->etcd) {
     co_return;

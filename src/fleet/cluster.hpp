@@ -48,8 +48,10 @@ class Cluster {
   void set_unhealthy(bool is_unhealthy);
   /// Announces a change of HostInfo::slow_resource, in the background.
   void set_slow_resource(std::string resource);
-  /// Announces that the host is draining.
+  /// Announces that the host is draining. It still counts towards the fleet's size after it has left.
   Task<> begin_drain();
+  /// Like begin_drain(), for a host that an operator takes out of the fleet.
+  Task<> begin_retirement();
   /// Hands over the segments that their replicas lack, for a few seconds at most, and deregisters the host.
   Task<> leave();
 

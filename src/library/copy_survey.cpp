@@ -132,7 +132,9 @@ std::uint64_t compute_hosts_digest(const LibraryContext& context, const LibraryF
                     std::back_inserter(hosts));
   std::ranges::copy(std::views::keys(film.copies), std::back_inserter(hosts));
   hosts.push_back(directory.get_local_host().id);
-  Json states = {std::min(directory.get_fleet_size(), 2 * candidate_host_count), directory.is_fleet_size_known()};
+  Json states = {std::min(directory.get_fleet_size(), 2 * candidate_host_count),
+                 std::min(directory.get_remaining_fleet_size(), 2 * candidate_host_count),
+                 directory.is_fleet_size_known()};
   for (const HostId& host : hosts) {
     const auto info = directory.get_hosts().find(host);
     states.push_back(info == directory.get_hosts().end()

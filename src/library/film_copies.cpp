@@ -8,9 +8,6 @@
 namespace playhead {
 namespace {
 
-/// Copies are surplus only if a fleet with this many more hosts would not keep them, so that a restart at the size at
-/// which get_copy_count() steps deletes nothing.
-constexpr std::size_t host_count_margin = 2;
 constexpr std::int64_t ample_room_film_count = 3;
 
 /// Why a host could be a film's target, the best reason first.
@@ -210,7 +207,7 @@ Placement plan_placement(const HostCopies& copies, std::span<const SourceFile> f
   std::vector<HostId> needed_hosts;
   std::ranges::copy_if(ranking, std::back_inserter(needed_hosts), is_whole);
   needed_hosts = domains.spread_hosts(std::move(needed_hosts));
-  needed_hosts.resize(std::min(needed_hosts.size(), get_copy_count(peak_host_count + host_count_margin)));
+  needed_hosts.resize(std::min(needed_hosts.size(), get_copy_count(peak_host_count)));
   for (const HostId& host : ranking) {
     const HostCopy& copy = copies.at(host);
     if (std::ranges::count(placement.targets, host) == 0 && std::ranges::count(needed_hosts, host) == 0 &&

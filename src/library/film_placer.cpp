@@ -53,7 +53,7 @@ Task<bool> FilmPlacer::place_copies(bool was_kept) {
   if (!is_admitted && film_.is_deferred()) {
     co_return false;
   }
-  // A host that has stopped since the film's last change may only be restarting, which must not make the film fit.
+  // A host that has retired since the film's last change may only be restarting, which must not make the film fit.
   const std::size_t recent_size =
       context_.hosts.get_largest_fleet_size_since(std::max(film_.change_time, survey_time_ - restart_timeout));
   if (!is_admitted && placement.targets.size() + survey_.domains.awaited_copy_count <

@@ -44,8 +44,13 @@ class LibraryKeeper final : public Library {
   }
   LibrarySummary summarize_owned_films() const override;
 
-  /// Returns the size that the fleet should have: its registered hosts, and the lost ones that none has replaced.
-  std::size_t count_hosts() const { return context_.hosts.get_fleet_size(); }
+  /// Returns the size of the fleet that decides the number of copies. A retirement counts from its start, so that no
+  /// space goes to copies that the smaller fleet does not need; but one copy suffices only once the other hosts have
+  /// left.
+  std::size_t count_hosts() const {
+    return std::max(context_.hosts.get_remaining_fleet_size(),
+                    std::min<std::size_t>(context_.hosts.get_fleet_size(), 2));
+  }
   /// Returns whether the library may yet take the bytes of `film` from this host's source pieces.
   bool awaits_pieces(const FilmId& film) const;
   /// Returns the view of any film. It is kept current while the result is held.

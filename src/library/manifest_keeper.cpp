@@ -11,6 +11,8 @@ namespace {
 constexpr Duration trash_save_interval = 1h;
 constexpr Duration retry_delay = 5s;
 constexpr Duration expiry_retry_delay = 10s;
+/// From the start of the read of an entry to a purge that rests on it. The host may be paused in between.
+constexpr Duration max_entry_age = 5s;
 
 bool is_withdrawn(PinStatus status) { return status > PinStatus::suspended; }
 
@@ -135,11 +137,7 @@ bool ManifestKeeper::is_expired(const State& state) const {
 
 Task<> ManifestKeeper::expire_copy(CopyKey copy) {
   try {
-    // fetch_film() refreshes only the entry of a removed film. An empty modification refreshes that of a released one.
-    if (co_await context_.catalogue.fetch_film(copy.film)) {
-      co_await context_.catalogue.modify_film(copy.film, [](FilmRecord& /*record*/) { return false; }, std::nullopt);
-    }
-    co_await purge_copy(copy, PurgeReason::expired, std::bind_front(&ManifestKeeper::is_expired, this));
+    co_await purge_trash(copy, PurgeReason::expired, std::bind_front(&ManifestKeeper::is_expired, this));
   } catch (const std::runtime_error& error) {
     log_warning("trash_expiry_postponed", {{"film", copy.film}, {"reason", error.what()}});
   }
@@ -293,6 +291,18 @@ Task<bool> ManifestKeeper::purge_copy(CopyKey copy, PurgeReason reason, std::fun
   co_return is_purged;
 }
 
+Task<bool> ManifestKeeper::purge_trash(CopyKey copy, PurgeReason reason, std::function<bool(const State&)> is_allowed) {
+  const TimePoint deadline = context_.loop.now() + max_entry_age;
+  co_await context_.catalogue.refresh_entry(copy.film);
+  const auto is_still_allowed = [&](const State& state) {
+    if (context_.loop.now() > deadline) {
+      throw Error(ErrorCode::timeout, fmt::format("the read of the entry of film {} is no longer current", copy.film));
+    }
+    return is_allowed(state);
+  };
+  co_return co_await purge_copy(copy, reason, is_still_allowed);
+}
+
 Task<> ManifestKeeper::purge_surplus(CopyKey copy, CopyChunks expected_chunks,
                                      std::optional<std::set<PinId>> transferred_pins) {
   const auto is_surplus = [&](const State& state) {
@@ -318,7 +328,7 @@ Task<bool> ManifestKeeper::reclaim_oldest() {
   if (candidates.empty()) {
     co_return false;
   }
-  co_await purge_copy(std::ranges::min(candidates).second, PurgeReason::reclaimed, is_reclaimable);
+  co_await purge_trash(std::ranges::min(candidates).second, PurgeReason::reclaimed, is_reclaimable);
   co_return true;
 }
 

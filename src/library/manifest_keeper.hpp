@@ -38,7 +38,8 @@ class ManifestKeeper {
 
   /// Purges a surplus copy, unless it has other chunks than `expected_chunks` or a pin outside `transferred_pins`.
   Task<> purge_surplus(CopyKey copy, CopyChunks expected_chunks, std::optional<std::set<PinId>> transferred_pins);
-  /// Purges the reclaimable copy that has been in the trash for longest. Returns false if there is none.
+  /// Purges the reclaimable copy that has been in the trash for longest. Returns false if there is none. Throws
+  /// like purge_trash().
   Task<bool> reclaim_oldest();
 
  private:
@@ -64,8 +65,6 @@ class ManifestKeeper {
   /// Syncs the manifest, and purges the copy if its time in the trash has ended.
   Task<> update_copy(CopyKey copy);
   bool is_expired(const State& state) const;
-  /// Refreshes the film's entry, and purges `copy` if it is still expired. A host that has been paused or partitioned
-  /// may have missed an `undelete` or a `keep`.
   Task<> expire_copy(CopyKey copy);
   Task<bool> change_manifest(CopyKey copy, std::function<void(Manifest&)> change, bool may_create = false);
   /// The caller holds the film's lock. It throws if the manifest exists and cannot be read.
@@ -74,6 +73,9 @@ class ManifestKeeper {
   void advance_state(const CopyKey& copy, State& state);
   /// Purges `copy` if `is_allowed` holds for its state with the catalogue's latest entry.
   Task<bool> purge_copy(CopyKey copy, PurgeReason reason, std::function<bool(const State&)> is_allowed);
+  /// Like purge_copy(), with the entry that etcd has now: a host that has been paused or partitioned may have missed an
+  /// `undelete` or a `keep`. Throws if it cannot read that.
+  Task<bool> purge_trash(CopyKey copy, PurgeReason reason, std::function<bool(const State&)> is_allowed);
 
   const LibraryContext& context_;
   SourceStore& store_;

@@ -209,7 +209,7 @@ def test_backups_and_restores_are_judged(checks, planted_records):
         ({"upload_not_kept"}, make_upload(hosts="a")),
         ({"upload_not_kept"}, [*make_upload(hosts="a"), *make_stops("b")]),
         ({"upload_not_kept"}, [*make_upload(hosts=""), *make_stops("bc")]),
-        (set(), [*make_upload(hosts="a"), *make_stops("bc")]),
+        ({"upload_not_kept"}, [*make_upload(hosts="a"), *make_stops("bc")]),
         ({"upload_duplicated"}, make_upload(second_output="other")),
         ({"command_failed"}, make_upload(failure={"start": 90, "end": 91, "exit_code": 3})),
         ({"command_failed"}, [*make_upload(failure={"start": 90, "end": 91, "exit_code": 2}), make_fault(90)]),

@@ -767,6 +767,7 @@ def test_etcd_snapshot_does_not_make_a_retired_host_lost(environment, tmp_path):
     cluster = environment.start_cluster(2, {"cluster.lease_s": 3})
     survivor, retired = cluster.hosts
     run_etcdctl(cluster.etcd, "snapshot", "save", tmp_path / "snapshot")
+    run_checked(survivor, "retire", retired.address)
     retired.stop()
     cluster.wait_until_converged()
 

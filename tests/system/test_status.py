@@ -27,10 +27,11 @@ def get_metric(host, name):
     return float(re.search(rf"^{name} (\S+)", host.send_request("GET", "/metrics").text, re.M)[1])
 
 
-def test_killed_host_is_lost_until_it_is_forgotten_and_a_stopped_one_is_not(environment):
+def test_killed_host_is_lost_until_it_is_forgotten_and_a_retired_one_is_not(environment):
     cluster = environment.start_cluster(config={"cluster.lease_s": 3})
-    survivor, killed, stopped = cluster.hosts
-    stopped.stop()
+    survivor, killed, retired = cluster.hosts
+    get_output(run_on_host(survivor, "retire", retired.address))
+    retired.stop()
     hosts = json.loads(get_output(run_on_host(survivor, "status", "--json")))
     assert {host["host"] for host in hosts} >= {survivor.address, killed.address}
 

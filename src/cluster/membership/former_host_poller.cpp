@@ -3,8 +3,6 @@
 namespace playhead {
 namespace {
 
-/// The reply is null unless the callee lists the caller.
-constexpr RpcMethod<NoMessage, std::optional<HostInfo>> get_host_info_method{"cluster.get_host_info"};
 constexpr Duration poll_interval = 1s;
 /// Every host of the fleet polls a former one.
 constexpr Duration poll_interval_per_host = 2ms;
@@ -13,9 +11,6 @@ constexpr Duration poll_interval_per_host = 2ms;
 
 FormerHostPoller::FormerHostPoller(Rpc& rpc, const HostDirectory& hosts, EtcdMembership& membership)
     : rpc_(rpc), hosts_(hosts), membership_(membership) {
-  rpc_.register_method(get_host_info_method, [this](NoMessage, const RpcContext& context) {
-    return hosts_.get_hosts().contains(context.caller) ? std::optional(hosts_.get_local_host()) : std::nullopt;
-  });
   rpc_.get_loop().supervise("cluster.poll_former_hosts", [this] { return poll_periodically(); });
 }
 

@@ -16,6 +16,8 @@ constexpr Duration slow_call_threshold = 1s;
 /// overload its replicas with pings (journal/segment-homes.md).
 constexpr Duration monitoring_delay_per_host = 1ms;
 
+constexpr Duration confirmation_timeout = 2s;
+
 /// Every host logs every loss, so of a burst only the first are warnings.
 constexpr std::int64_t max_loss_warning_count = 16;
 constexpr Duration loss_burst_gap = 10s;
@@ -37,6 +39,9 @@ HostDirectory::HostDirectory(EventLoop& loop, Rpc& rpc, const HostInfo& local_ho
           [this] { return incarnations_.at(rpc_.get_local_host()) != 0; },
           [this] { return rank_registered_hosts(rpc_.get_local_host().value, FailureDetector::witness_count); },
           [this] { callbacks_.notify(); }) {
+  rpc.register_method(get_host_info_method, [this](NoMessage, const RpcContext& call) {
+    return hosts_.contains(call.caller) ? std::optional(local_host_) : std::nullopt;
+  });
   summary_.add_host(local_host);
   publish_version();
 }
@@ -104,10 +109,10 @@ void HostDirectory::update_hosts(const std::vector<Registration>& registrations,
       }
     }
   }
-  std::size_t drained_count = 0;
+  std::size_t retired_count = 0;
   for (const HostId& host : removed_hosts) {
     if (!is_local(host)) {
-      drained_count += hosts_.contains(host) && hosts_.at(host).is_draining ? 1 : 0;
+      retired_count += hosts_.contains(host) && hosts_.at(host).is_retiring ? 1 : 0;
       remove_host(host);
     }
   }
@@ -118,7 +123,7 @@ void HostDirectory::update_hosts(const std::vector<Registration>& registrations,
     if (!removed_hosts.empty()) {
       record_peak_fleet_size(fleet_size_);
     }
-    update_fleet_size(drained_count);
+    update_fleet_size(retired_count);
     publish_version();
   }
   // The suspicion concerned an earlier process. The probe that follows judges the new one.
@@ -152,13 +157,19 @@ void HostDirectory::erase_host(const HostId& host) {
 }
 
 void HostDirectory::remove_host(const HostId& host) {
-  if (hosts_.contains(host) && !hosts_.at(host).is_draining) {
-    // A host that is known only from the snapshot on disk may have drained while this one was down.
+  if (hosts_.contains(host) && !hosts_.at(host).is_retiring) {
+    // A host that is known only from the snapshot on disk may have retired while this one was down.
     const bool is_lost = incarnations_.at(host) != 0;
-    outages_.hold_host(
-        {.info = hosts_.at(host), .release_time = loop_.now() + SiteOutages::classification_delay, .is_lost = is_lost});
+    const bool has_drained = hosts_.at(host).is_draining;
+    if (!has_drained) {
+      outages_.hold_host({.info = hosts_.at(host),
+                          .release_time = loop_.now() + SiteOutages::classification_delay,
+                          .is_lost = is_lost});
+    }
     if (is_lost) {
-      add_lost_host(host);
+      add_lost_host(host, has_drained);
+    }
+    if (is_lost && !has_drained) {
       loss_callbacks_.notify(host);
     }
   }
@@ -167,8 +178,13 @@ void HostDirectory::remove_host(const HostId& host) {
   incarnations_.erase(host);
 }
 
-void HostDirectory::add_lost_host(const HostId& host) {
+void HostDirectory::add_lost_host(const HostId& host, bool has_drained) {
   lost_hosts_.insert(host);
+  if (has_drained) {
+    stopped_hosts_.insert(host);
+    log_debug("host_stopped", {{"host", host}});
+    return;
+  }
   recent_loss_count_ =
       std::exchange(last_loss_time_, loop_.now()) + loss_burst_gap < loop_.now() ? 1 : recent_loss_count_ + 1;
   if (recent_loss_count_ <= max_loss_warning_count) {
@@ -179,6 +195,7 @@ void HostDirectory::add_lost_host(const HostId& host) {
 }
 
 void HostDirectory::record_return(const HostId& host) {
+  stopped_hosts_.erase(host);
   const bool was_absent = absent_hosts_.erase(host) > 0;
   if (lost_hosts_.erase(host) == 0 && was_absent) {
     ++fleet_size_;
@@ -193,6 +210,7 @@ void HostDirectory::record_absent_host(const HostId& host) {
 
 void HostDirectory::forget_lost_host(const HostId& host) {
   lost_hosts_.erase(host);
+  stopped_hosts_.erase(host);
   last_forget_time_ = loop_.now();
   update_fleet_size(0);
   if (get_held_hosts().contains(host)) {
@@ -204,13 +222,13 @@ void HostDirectory::forget_lost_host(const HostId& host) {
   loss_callbacks_.notify(host);
 }
 
-void HostDirectory::record_lost_host(const HostId& host, std::size_t known_size) {
-  add_lost_host(host);
+void HostDirectory::record_lost_host(const HostId& host, std::size_t known_size, bool has_drained) {
+  add_lost_host(host, has_drained);
   fleet_size_ = std::max({fleet_size_, known_size, get_peak_fleet_size()});
   update_fleet_size(0);
   publish_lost_host_count();
   host_callbacks_.notify({host});
-  outages_.confirm_loss(host, loop_.now()) ? publish_version() : callbacks_.notify();
+  !has_drained&& outages_.confirm_loss(host, loop_.now()) ? publish_version() : callbacks_.notify();
 }
 
 void HostDirectory::set_assumed_fleet_size(std::optional<std::size_t> size) {
@@ -221,9 +239,9 @@ void HostDirectory::set_assumed_fleet_size(std::optional<std::size_t> size) {
   }
 }
 
-void HostDirectory::update_fleet_size(std::size_t drained_count) {
+void HostDirectory::update_fleet_size(std::size_t retired_count) {
   fleet_size_ =
-      std::clamp(fleet_size_ - std::min(drained_count, fleet_size_), hosts_.size(), hosts_.size() + lost_hosts_.size());
+      std::clamp(fleet_size_ - std::min(retired_count, fleet_size_), hosts_.size(), hosts_.size() + lost_hosts_.size());
 }
 
 std::size_t HostDirectory::get_peak_fleet_size() const {
@@ -267,6 +285,18 @@ void HostDirectory::mark_draining() {
   update_local_host([](HostInfo& host) { host.is_draining = true; });
 }
 
+void HostDirectory::mark_retiring() {
+  update_local_host([](HostInfo& host) { host.is_draining = host.is_retiring = true; });
+}
+
+Task<bool> HostDirectory::confirm_staying(HostId host) {
+  if (!is_staying(host)) {
+    co_return false;
+  }
+  const auto info = (co_await try_call(host, get_host_info_method, {}, {confirmation_timeout})).value_or(std::nullopt);
+  co_return info && !info->is_draining;
+}
+
 void HostDirectory::set_unhealthy(bool is_unhealthy) {
   update_local_host([is_unhealthy](HostInfo& host) { host.is_sick = is_unhealthy; });
 }
@@ -293,6 +323,13 @@ std::vector<HostId> HostDirectory::rank_reachable_storage_hosts(std::string_view
   std::vector<HostId> ranking =
       active_hosts_.rank_storage_hosts(key, count, std::bind_front(&HostDirectory::is_usable, this));
   return ranking.empty() ? rank_hosts(key, count) : std::move(ranking);
+}
+
+std::vector<HostId> HostDirectory::rank_possible_holders(std::string_view key, std::size_t count) const {
+  std::vector<HostId> ranking =
+      active_hosts_.rank_storage_hosts(key, count, [this](const HostInfo& host) { return !is_held(host.id); });
+  std::ranges::move(draining_hosts_.rank_storage_hosts(key, count), std::back_inserter(ranking));
+  return ranking;
 }
 
 std::size_t HostDirectory::count_held_copies(std::string_view key, std::size_t copy_count) const {
@@ -407,7 +444,7 @@ void HostDirectory::publish_version() {
 }
 
 void HostDirectory::publish_lost_host_count() const {
-  get_gauge("playhead_cluster_lost_hosts", "Hosts that left the fleet without draining, and have not returned.")
+  get_gauge("playhead_cluster_lost_hosts", "Hosts that left the fleet without being retired, and have not returned.")
       .Set(static_cast<double>(lost_hosts_.size()));
 }
 

@@ -9,6 +9,9 @@
 
 namespace playhead {
 
+/// Returns the callee's registration, or null unless the callee lists the caller.
+inline constexpr RpcMethod<NoMessage, std::optional<HostInfo>> get_host_info_method{"cluster.get_host_info"};
+
 /// The hosts that this host knows, in memory. It contains only this host until update_hosts() adds others.
 class HostDirectory : public Membership {
  public:
@@ -35,6 +38,7 @@ class HostDirectory : public Membership {
   std::vector<HostId> sort_by_proximity(std::vector<HostId> hosts) const override;
   const std::set<std::string>& get_silent_sites() const override { return outages_.get_silent_sites(); }
   const std::set<HostId>& get_lost_hosts() const override { return lost_hosts_; }
+  bool is_stopped(const HostId& host) const override { return stopped_hosts_.contains(host); }
   void forget_lost_host(const HostId& host) override;
   bool may_be_former_host(const HostId& host) const override {
     return lost_hosts_.contains(host) || absent_hosts_.contains(host) || assumed_fleet_size_ != 0UL;
@@ -50,6 +54,7 @@ class HostDirectory : public Membership {
   /// Ignores the local host, which knows its own state best.
   void update_hosts(const std::vector<Registration>& registrations, const std::set<HostId>& removed_hosts);
   void mark_draining();
+  void mark_retiring();
   /// Sets HostInfo::is_new. Call it before the host registers.
   void mark_new() { local_host_.is_new = true; }
   void set_unhealthy(bool is_unhealthy);
@@ -66,13 +71,13 @@ class HostDirectory : public Membership {
                                                  [this](const HostId& host) { return hosts_.contains(host); });
   }
   std::int64_t get_incarnation(const HostId& host) const { return incarnations_.at(host); }
-  /// Adds a host that has left without draining while this one was not watching. `known_size` is get_fleet_size() of
-  /// other hosts, which tells whether it has been replaced.
-  void record_lost_host(const HostId& host, std::size_t known_size);
+  /// Adds a host that has left without being retired while this one was not watching. `known_size` is
+  /// get_fleet_size() of other hosts, which tells whether it has been replaced.
+  void record_lost_host(const HostId& host, std::size_t known_size, bool has_drained = false);
   /// Records that `host` has belonged to the fleet, so that its registration replaces no lost host. Ignores a host in
   /// get_hosts().
   void record_absent_host(const HostId& host);
-  /// Calls `on_change` after a host has been seen to be lost, or has been forgotten.
+  /// Calls `on_change` after a host has been seen to leave without draining, or has been forgotten.
   Subscription subscribe_losses(std::function<void(const HostId&)> on_change) {
     return loss_callbacks_.subscribe(std::move(on_change));
   }
@@ -86,13 +91,15 @@ class HostDirectory : public Membership {
   std::int64_t get_version() const { return version_; }
   /// Returns the size that the fleet should have: its registered hosts, and the lost ones that none has replaced.
   std::size_t get_fleet_size() const { return std::max(fleet_size_, assumed_fleet_size_.value_or(0)); }
+  /// Returns get_fleet_size() without the hosts that are retiring.
+  std::size_t get_remaining_fleet_size() const { return get_fleet_size() - summary_.get_retiring_hosts().size(); }
   /// If false, get_fleet_size() is only a lower bound.
   bool is_fleet_size_known() const { return assumed_fleet_size_.has_value(); }
   /// Makes get_fleet_size() at least `size`, for a host that has yet to learn which hosts are lost. 0 ends that, and
   /// nullopt stands for an unknown size.
   void set_assumed_fleet_size(std::optional<std::size_t> size);
-  /// Returns the largest size that the fleet had before a host left it during the last day, or 0. Hosts that
-  /// have stopped, even by draining, may only be slow to start again.
+  /// Returns the largest size that the fleet had before a host left it during the last day, or 0. A restart ends a
+  /// retirement.
   std::size_t get_peak_fleet_size() const;
   /// Like get_peak_fleet_size(), for the departures after both `time` and the last forget_lost_host().
   std::size_t get_largest_fleet_size_since(TimePoint time) const;
@@ -109,6 +116,9 @@ class HostDirectory : public Membership {
   std::vector<HostId> rank_storage_hosts(std::string_view key, std::size_t count) const;
   /// Like rank_storage_hosts(), among the hosts that rank_hosts() may return. The result is never empty.
   std::vector<HostId> rank_reachable_storage_hosts(std::string_view key, std::size_t count) const;
+  /// Like rank_storage_hosts(), followed by the first `count` draining hosts. Readers ask these too, because the data
+  /// may have yet to move off them.
+  std::vector<HostId> rank_possible_holders(std::string_view key, std::size_t count) const;
   /// Returns `hosts` in the weighted rendezvous order of `key`. spread_hosts() turns that into the storage order.
   std::vector<HostId> sort_storage_hosts(std::string_view key, std::vector<HostId> hosts) const {
     return active_hosts_.sort_hosts(key, std::move(hosts));
@@ -133,6 +143,14 @@ class HostDirectory : public Membership {
   std::optional<HostId> find_site_gateway(const SegmentShard& shard) const;
   /// Returns whether `host` is registered with another site than this host.
   bool is_in_other_site(const HostId& host) const;
+
+  /// Returns whether `host` is another registered host that is reachable and not draining, in this host's view.
+  bool is_staying(const HostId& host) const {
+    return !is_local(host) && is_reachable(host) && !hosts_.at(host).is_draining;
+  }
+  /// Like is_staying(), and `host` itself confirms it, since a view may be stale. What it had stored before the call is
+  /// then part of its own retirement, if that follows.
+  Task<bool> confirm_staying(HostId host);
 
   /// Like Rpc::call(), but returns nullopt for any failure, and as soon as the host is suspected. A slow call has
   /// the host monitored, so only a host that answers pings gets all of `options.timeout`.
@@ -165,11 +183,11 @@ class HostDirectory : public Membership {
   void erase_host(const HostId& host);
   void update_local_host(const std::function<void(HostInfo&)>& modify);
   void remove_host(const HostId& host);
-  void add_lost_host(const HostId& host);
+  void add_lost_host(const HostId& host, bool has_drained);
   void record_return(const HostId& host);
   /// If the result outlives the slow-call threshold, monitors `host` and requests `stop` when it is suspected.
   Subscription monitor_slow_call(const HostId& host, const std::stop_source& stop);
-  void update_fleet_size(std::size_t drained_count);
+  void update_fleet_size(std::size_t retired_count);
   void update_placements(const std::set<HostId>& changed_hosts);
   void publish_version();
   void publish_lost_host_count() const;
@@ -184,6 +202,8 @@ class HostDirectory : public Membership {
   CallbackList<const std::set<HostId>&> host_callbacks_;
   std::map<HostId, std::int64_t> incarnations_;
   std::set<HostId> lost_hosts_;
+  /// A subset of `lost_hosts_`.
+  std::set<HostId> stopped_hosts_;
   std::int64_t recent_loss_count_ = 0;
   TimePoint last_loss_time_ = TimePoint::min();
   CallbackList<const HostId&> loss_callbacks_;

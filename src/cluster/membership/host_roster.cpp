@@ -103,7 +103,11 @@ void HostRoster::record_state(const HostId& host, HostState state) {
 }
 
 HostState HostRoster::get_local_state() const {
-  return hosts_.get_local_host().is_draining ? HostState::retired : HostState::member;
+  const HostInfo& host = hosts_.get_local_host();
+  if (!host.is_draining) {
+    return HostState::member;
+  }
+  return host.is_retiring ? HostState::retired : HostState::stopped;
 }
 
 Task<std::optional<ReplicatedMap::Change>> HostRoster::plan_local_state() {
@@ -216,13 +220,16 @@ Task<> HostRoster::check_absent_host(HostId host, std::optional<std::size_t>& fl
     fleet_size = co_await fetch_fleet_size();
   }
   if (is_absent(host)) {
-    record_state(host, HostState::lost);
+    const bool has_drained = find_state(host) == HostState::stopped;
+    if (!has_drained) {
+      record_state(host, HostState::lost);
+    }
     // If no host knows the size, only the new hosts count as replacements.
     const auto count_old_hosts = [this] {
       return std::ranges::count(std::views::values(hosts_.get_hosts()), false, &HostInfo::is_new);
     };
-    hosts_.record_lost_host(host,
-                            *fleet_size > 0 ? *fleet_size : count_old_hosts() + hosts_.get_lost_hosts().size() + 1);
+    hosts_.record_lost_host(
+        host, *fleet_size > 0 ? *fleet_size : count_old_hosts() + hosts_.get_lost_hosts().size() + 1, has_drained);
   }
 }
 

@@ -13,13 +13,16 @@ enum class HostState {
   member,
   /// Its registration has ended without a drain.
   lost,
-  /// It has drained, or an operator has forgotten it.
+  /// An operator has retired or forgotten it.
   retired,
+  /// It has drained without being retired. It counts like a lost host; release 0.4.0 reads this as `member`.
+  stopped,
 };
 // NOLINTNEXTLINE(modernize-avoid-c-arrays,modernize-type-traits,modernize-use-ranges)
 NLOHMANN_JSON_SERIALIZE_ENUM(HostState, {{HostState::member, "member"},
                                          {HostState::lost, "lost"},
-                                         {HostState::retired, "retired"}})
+                                         {HostState::retired, "retired"},
+                                         {HostState::stopped, "stopped"}})
 
 /// The state of every host that has belonged to the fleet, as a ReplicatedMap of last-writer-wins registers. It
 /// corrects the lost hosts of a HostDirectory, because a host misses the departures during its own downtime or outage.
@@ -39,7 +42,7 @@ class HostRoster : private ReplicatedMap::Mediator {
   /// start() belongs to another host, with a copy of the directory.
   void replace_host(HostId previous_host, Duration timeout);
 
-  /// Writes to etcd whether this host is a member or has retired.
+  /// Writes to etcd whether this host is a member, stops or retires.
   Task<> write_local_state();
   /// Call it once the directory and the map are current.
   void start();

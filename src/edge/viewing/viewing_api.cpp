@@ -331,7 +331,8 @@ bool ViewingApi::should_reopen(const ViewingId& id) const {
   const auto& hosts = membership_.get_hosts();
   const auto is_leaving = [&](const HostId& host) {
     return hosts.contains(host) ? hosts.at(host).is_draining
-                                : membership_.may_be_former_host(host) && !membership_.get_lost_hosts().contains(host);
+                                : membership_.is_stopped(host) || (membership_.may_be_former_host(host) &&
+                                                                   !membership_.get_lost_hosts().contains(host));
   };
   return !id.claims.is_link() && 2 * std::ranges::count_if(id.claims.hosts, is_leaving) > std::ssize(id.claims.hosts) &&
          !is_leaving(membership_.rank_hosts(id.key.value, 1).front());

@@ -124,9 +124,9 @@ TEST_F(HealthCollectorTest, RepeatedRequestsShareOneCollection) {
   EXPECT_EQ(description_count, 3);
 }
 
-TEST_F(HealthCollectorTest, KilledHostIsLostUntilItIsForgottenAndADrainedOneIsNot) {
+TEST_F(HealthCollectorTest, KilledHostIsLostUntilItIsForgottenAndARetiredOneIsNot) {
   start_collectors(5);
-  run_task(3, get_host(3).cluster.begin_drain());
+  run_task(3, get_host(3).cluster.begin_retirement());
   run_task(3, get_host(3).cluster.leave());
   kill_host(3);
   kill_host(4);

@@ -26,6 +26,7 @@ class SharedCatalogue final : public Catalogue {
     return std::static_pointer_cast<const FilmRecord>(find_summary(film));
   }
   Task<std::shared_ptr<const FilmRecord>> fetch_film(FilmId film) override;
+  Task<> refresh_entry(FilmId /*film*/) override { co_return require_availability(); }
   std::shared_ptr<const FilmEntry> find_entry(const FilmId& film) const override {
     return entries_.contains(film) ? entries_.at(film) : nullptr;
   }

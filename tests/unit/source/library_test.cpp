@@ -637,7 +637,7 @@ TEST_F(LibraryTest, PosterThatArrivesAfterAShortStallIsKept) {
   EXPECT_EQ(fetch_status(film).value().size_bytes, film_size + 1000);
 }
 
-TEST_F(LibraryTest, StoppedHostMakesAFilmFitOnlyIfItStaysAway) {
+TEST_F(LibraryTest, RetiredHostMakesAFilmFitOnlyIfItStaysAway) {
   start_host(0);
   quota_bytes = 1'000'000;
   start_host(1);
@@ -646,7 +646,7 @@ TEST_F(LibraryTest, StoppedHostMakesAFilmFitOnlyIfItStaysAway) {
   time.advance(1s);
 
   hosts.erase(1);
-  get_host(0).hosts.update_hosts({{{.id = get_host_id(1), .is_draining = true}, 100}}, {});
+  get_host(0).hosts.update_hosts({{{.id = get_host_id(1), .is_draining = true, .is_retiring = true}, 100}}, {});
   get_host(0).hosts.update_hosts({}, {get_host_id(1)});
   time.advance(5min);
 

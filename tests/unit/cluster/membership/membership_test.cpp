@@ -341,12 +341,12 @@ TEST_F(MembershipTest, LostHostCountsAfterEveryWitnessHasRestartedUntilItIsForgo
   EXPECT_EQ(get_host(0).cluster.get_host_directory().get_fleet_size(), 2);
 }
 
-TEST_F(MembershipTest, HostThatDrainsDuringAnotherHostsOutageIsNotLost) {
+TEST_F(MembershipTest, HostThatRetiresDuringAnotherHostsOutageIsNotLost) {
   start_hosts(3);
   time.advance(15s);
   set_isolated(0, true);
   etcd.set_cut_off(get_host(0).loop, true);
-  run_task(2, get_host(2).cluster.begin_drain());
+  run_task(2, get_host(2).cluster.begin_retirement());
   run_task(2, get_host(2).cluster.leave());
   kill_host(2);
   time.advance(30s);
@@ -366,7 +366,7 @@ class RetirementTest : public MembershipTest {
     start_hosts(3);
     time.advance(15s);
     restore_etcd_ = etcd.save_snapshot();
-    run_task(2, get_host(2).cluster.begin_drain());
+    run_task(2, get_host(2).cluster.begin_retirement());
     run_task(2, get_host(2).cluster.leave());
     kill_host(2);
     time.advance(15s);
@@ -405,7 +405,7 @@ TEST_F(MembershipTest, RestoredRegistrationReplacesNoLostHost) {
   kill_host(1);
   time.advance(2min);
   const auto restore_etcd = etcd.save_snapshot();
-  run_task(2, get_host(2).cluster.begin_drain());
+  run_task(2, get_host(2).cluster.begin_retirement());
   run_task(2, get_host(2).cluster.leave());
   kill_host(2);
   time.advance(15s);
@@ -453,7 +453,7 @@ TEST_F(MembershipTest, RestartsDoNotRenewThePeakFleetSize) {
     start_host(0);
   };
   const auto retire_host = [this](int number) {
-    run_task(number, get_host(number).cluster.begin_drain());
+    run_task(number, get_host(number).cluster.begin_retirement());
     run_task(number, get_host(number).cluster.leave());
     kill_host(number);
   };
@@ -472,6 +472,34 @@ TEST_F(MembershipTest, RestartsDoNotRenewThePeakFleetSize) {
   EXPECT_EQ(get_peak_size(), 2);
   restart_host();
   EXPECT_EQ(get_peak_size(), 2);
+}
+
+TEST_F(MembershipTest, StoppedHostCountsUntilItIsForgotten) {
+  const auto expect_stopped_count = [this](std::size_t count) {
+    time.advance(1min);
+    for (auto& [number, host] : hosts) {
+      EXPECT_EQ(host.cluster.get_host_directory().get_fleet_size(), 2 + count) << number;
+      EXPECT_EQ(host.membership.get_lost_hosts().size(), count) << number;
+      EXPECT_EQ(host.membership.is_stopped(get_host_id(2)), count == 1) << number;
+    }
+  };
+  start_hosts(3);
+  time.advance(15s);
+  // This host misses the departure.
+  kill_host(1);
+  run_task(2, get_host(2).cluster.begin_drain());
+  run_task(2, get_host(2).cluster.leave());
+  kill_host(2);
+  start_host(1);
+  expect_stopped_count(1);
+
+  hosts.clear();
+  etcd.erase_data();
+  start_hosts(2);
+  expect_stopped_count(1);
+
+  get_host(0).membership.forget_lost_host(get_host_id(2));
+  expect_stopped_count(0);
 }
 
 TEST_F(MembershipTest, LostHostCountsAfterARollingRestart) {
@@ -641,7 +669,7 @@ class RosterTest : public MembershipTest {
   }
 
   void stop_other_host() {
-    run_task(1, get_host(1).cluster.begin_drain());
+    run_task(1, get_host(1).cluster.begin_retirement());
     run_task(1, get_host(1).cluster.leave());
     kill_host(1);
     time.advance(15s);

@@ -84,7 +84,7 @@ export function HostsView({ lostHosts }: { lostHosts: string[] }): JSX.Element {
         {matchingLostHosts.slice(0, isFirstPage ? LISTED_LOST_HOST_COUNT : 0).map((host) => (
           <li key={host} class="panel host-card lost">
             <h3>{host}</h3>
-            <p class="error cause">Lost: it left the fleet without draining.</p>
+            <p class="error cause">Lost: it left the fleet without being retired.</p>
           </li>
         ))}
         {list.value?.hosts.map((status) => (
