@@ -20,10 +20,22 @@ bool OwnerRouter::has_owner_changed(const FilmId& film) const {
   return record && find_film_owner(membership_, *record) != get_route(film).owner;
 }
 
-void OwnerRouter::record_acknowledgement(const FilmId& film, const PlayheadAcknowledgement& acknowledgement) {
+bool OwnerRouter::has_relays(const FilmId& film) const {
+  const Route route = get_route(film);
+  const std::optional<HostId>& owner = route.unreachable_owner;
+  const bool is_cut_off = owner && membership_.get_hosts().contains(*owner) && !membership_.is_reachable(*owner);
+  return route.relay_count > 0 && !is_cut_off;
+}
+
+bool OwnerRouter::record_acknowledgement(const FilmId& film, const PlayheadAcknowledgement& acknowledgement) {
   Route& route = routes_[film];
+  const bool is_misrouted = has_relays(film) && !membership_.is_reachable(acknowledgement.owner);
+  if (is_misrouted) {
+    route.unreachable_owner = acknowledgement.owner;
+  }
   route.owner = acknowledgement.owner;
   route.relay_count = acknowledgement.routing.relay_count;
+  return is_misrouted && !has_relays(film);
 }
 
 void OwnerRouter::record_failure(const FilmId& film) {
@@ -46,10 +58,10 @@ std::optional<HostId> OwnerRouter::find_runner_up(const FilmRecord& film, const 
 }
 
 std::optional<HostId> OwnerRouter::find_relay(const FilmId& film) const {
-  const Route route = get_route(film);
-  if (route.relay_count == 0) {
+  if (!has_relays(film)) {
     return std::nullopt;
   }
+  const Route route = get_route(film);
   return select_relay(membership_, rpc_.get_local_host(), film.value, route.relay_count, route.relay_rank);
 }
 

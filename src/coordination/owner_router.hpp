@@ -49,9 +49,12 @@ class OwnerRouter {
   /// Returns whether a host other than the acknowledged owner ranks first for the film.
   bool has_owner_changed(const FilmId& film) const;
 
-  bool has_relays(const FilmId& film) const { return get_route(film).relay_count > 0; }
+  /// Returns false while relays would lead to an owner that this host cannot reach, since the segments that it plans
+  /// would be out of reach too.
+  bool has_relays(const FilmId& film) const;
 
-  void record_acknowledgement(const FilmId& film, const PlayheadAcknowledgement& acknowledgement);
+  /// Returns whether the edge must send its playheads again, because they have reached such an owner.
+  [[nodiscard]] bool record_acknowledgement(const FilmId& film, const PlayheadAcknowledgement& acknowledgement);
   /// Changes to another relay, because one that answers pings may still be unable to reach the owner.
   void record_failure(const FilmId& film);
   void erase_route(const FilmId& film) { routes_.erase(film); }
@@ -61,6 +64,8 @@ class OwnerRouter {
     std::optional<HostId> owner;
     std::uint64_t relay_count = 0;
     std::size_t relay_rank = 0;
+    /// The latest owner that has acknowledged through a relay while this host could not reach it.
+    std::optional<HostId> unreachable_owner;
   };
 
   Route get_route(const FilmId& film) const { return routes_.contains(film) ? routes_.at(film) : Route(); }

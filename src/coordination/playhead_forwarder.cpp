@@ -130,7 +130,9 @@ Task<> PlayheadForwarder::send_batch(FilmId film) {
     }
     throw;
   }
-  router_.record_acknowledgement(film, acknowledgement);
+  if (router_.record_acknowledgement(film, acknowledgement)) {
+    forwarded.renew_at = now;
+  }
   if (std::exchange(forwarded.session, acknowledgement.session) != acknowledgement.session && !is_renewal) {
     forwarded.renew_at = now;
   }

@@ -29,16 +29,15 @@ class FleetTest : public CoordinationTest {
     advance_time(30s);
   }
 
-  /// Gives the film "premiere" enough playheads for one relay, and returns that relay.
-  int start_premiere() {
-    start_hosts(host_count, {"premiere"});
-    owner = find_owner("premiere");
+  /// Gives `film` enough playheads for one relay, and returns that relay.
+  int start_premiere(const std::string& film = "premiere") {
+    start_hosts(host_count, {film});
+    owner = find_owner(film);
     for (int index = 0; index < 1000; ++index) {
       get_host(owner).coordination.get_owner_client().set_playhead(
-          FilmId("premiere"), ViewerKey(std::to_string(index)),
-          {{.rendition = RenditionId("720p")}, cluster.time.now()});
+          FilmId(film), ViewerKey(std::to_string(index)), {{.rendition = RenditionId("720p")}, cluster.time.now()});
     }
-    return find_host_number(cluster.get_host(0).membership.rank_hosts("premiere/relay/0", 1).front());
+    return find_host_number(cluster.get_host(0).membership.rank_hosts(film + "/relay/0", 1).front());
   }
 
   std::set<int> list_encoder_hosts(TimePoint since = {}) {
@@ -129,6 +128,27 @@ TEST_F(FleetTest, PollsForAPopularFilmGoThroughARelayThatCanFail) {
   advance_time(5s);
   // The last wait includes the detection of the relay's failure.
   EXPECT_THAT(viewer.waits_s, ElementsAre(Lt(0.6), Lt(0.6), testing::AllOf(testing::Gt(1), Lt(2))));
+}
+
+TEST_F(FleetTest, EdgeThatIsCutOffFromTheOwnerLeavesARelayThatIsNot) {
+  const int relay = start_premiere("finale");
+  ASSERT_NE(relay, owner);
+  // The runner-up is its own owner while it is cut off.
+  edge = find_host_number(cluster.get_host(0).membership.rank_hosts("finale", 2).back());
+  ASSERT_NE(edge, relay);
+  ModelViewer& viewer = open_viewing(edge, 0, "720p", "finale");
+  advance_time(10s);
+  cluster.set_isolated(edge, true);
+  cluster.network.set_link_blocked(cluster.get_host_id(edge), cluster.get_host_id(relay), false);
+  cluster.network.set_link_blocked(cluster.get_host_id(relay), cluster.get_host_id(edge), false);
+  cluster.network.set_link_blocked(cluster.get_host_id(edge), cluster.get_host_id(edge), false);
+  advance_time(30s);
+  viewer.waits_s.clear();
+  for (int seek = 1; seek <= 12; ++seek) {
+    viewer.seek_to(300 * seek);
+    advance_time(10s);
+  }
+  EXPECT_THAT(viewer.waits_s, testing::AllOf(SizeIs(12), Each(Lt(4))));
 }
 
 TEST_F(FleetTest, OwnerAnswersEqualQueriesAboutAPopularFilmOnceForEachRelay) {
