@@ -2,6 +2,7 @@
 
 #include "cluster/hedged_search.hpp"
 #include "cluster/membership/rendezvous.hpp"
+#include "coordination/ownership.hpp"
 #include "core/hash.hpp"
 #include "core/log.hpp"
 #include "core/track_profile.hpp"
@@ -62,12 +63,19 @@ bool RemuxingSegments::should_request(const SegmentKey& key) const {
          is_made_on_request(*film, key.track.rendition) && !refused_films_.contains(key.track.film);
 }
 
+bool RemuxingSegments::is_owner_impaired(const FilmId& film) const {
+  const auto summary = catalogue_.find_summary(film);
+  return summary && membership_.get_hosts().at(find_film_owner(membership_, *summary)).is_impaired();
+}
+
 std::vector<HostId> RemuxingSegments::list_remux_hosts(const SegmentKey& key) {
   std::vector<HostId> hosts = sources_.list_holders(key.track.film);
+  const ProfileId profile = get_encoder_profile(key.track.profile);
   std::erase_if(hosts, [&](const HostId& host) {
     const auto entry = membership_.get_hosts().find(host);
-    return entry == membership_.get_hosts().end() || entry->second.is_impaired() ||
-           entry->second.profile != get_encoder_profile(key.track.profile);
+    // Without a healthy host, the owner would be no better, and needs the disk space that a holder does not.
+    return entry == membership_.get_hosts().end() || entry->second.profile != profile ||
+           (entry->second.is_impaired() && !is_owner_impaired(key.track.film));
   });
   // An edge stays with one host, whose workers have the film open. The edges spread a film's viewers over its holders.
   if (!hosts.empty()) {

@@ -41,6 +41,7 @@ class RemuxingSegments final : public SegmentService {
   }
 
  private:
+  bool is_owner_impaired(const FilmId& film) const;
   bool should_request(const SegmentKey& key) const;
   /// Returns the hosts that can make `key`, the best first.
   std::vector<HostId> list_remux_hosts(const SegmentKey& key);

@@ -1,6 +1,7 @@
 """Saved segments under damage, a quota and a full disk."""
 
 import subprocess
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -124,6 +125,25 @@ def test_full_disk_gives_retryable_refusals_and_loses_nothing_in_use(environment
     viewing.seek(120)
     assert viewing.fetch_segment(60) == synthetic_film.compute_reference(RENDITION, 60)
     assert not host.list_events("segment_removed", index=0)
+
+
+def test_source_of_a_kept_film_plays_on_a_full_disk(environment, sample_film):
+    config = {"source.keep": None, "owner.prepare_when_idle": False}
+    host = start_host_on_small_file_system(environment, "64m", config)
+    film_id = host.add_film(environment.start_swarm(sample_film.path, throughput_ratio=100).torrent_path)
+    host.wait_until_recorded_as_kept(film_id)
+    source_viewing = host.open_viewing(film_id, rendition="source")
+    source_viewing.fetch_segment(0)
+
+    def is_sick():
+        fill_file_system(Path(f"/proc/{host.pid}/root{host.data_directory}/filler"))
+        with closing(host.open_viewing(film_id)) as viewing:
+            viewing.request_segment(0)
+        return host.list_events("host_sick")
+
+    wait_until(is_sick, "the host to find its disk full")
+    source_viewing.send_statement()
+    assert source_viewing.request_segment(1).status_code == 200
 
 
 def test_prefetch_on_a_small_file_system_causes_no_refusal(environment, synthetic_film, tmp_path):
