@@ -99,6 +99,7 @@ export class Player extends EventTarget {
   #film: ReadyFilm;
   readonly #createAssRenderer?: AssRendererFactory;
   #isNative = !getMediaSourceClass();
+  #hasChosenSubtitles = false;
   readonly #failedRenditions = new Set<string>();
   readonly #failedAudioRenditions = new Set<string>();
   #restartedAtMs = -Infinity;
@@ -200,11 +201,11 @@ export class Player extends EventTarget {
     this.#update();
   }
 
-  /** The subtitles that went with the previous audio track give way to those of the new one. */
+  /** Subtitles that only went with the previous audio track give way to those of the new one. */
   selectAudioTrack(id: string): void {
     checkId("audio track", id, this.#listTrackIds("audio"));
     const [tracks, { audioTrack, subtitleTrack }] = [this.#listTracks(), this.#tracks];
-    const isDefault = subtitleTrack === selectDefaultSubtitles(tracks, audioTrack);
+    const isDefault = !this.#hasChosenSubtitles && subtitleTrack === selectDefaultSubtitles(tracks, audioTrack);
     this.#selectTracks({
       audioTrack: id,
       subtitleTrack: isDefault ? selectDefaultSubtitles(tracks, id) : subtitleTrack,
@@ -216,6 +217,7 @@ export class Player extends EventTarget {
     if (id !== undefined) {
       checkId("subtitle track", id, this.#listTrackIds("subtitles"));
     }
+    this.#hasChosenSubtitles = true;
     this.#selectTracks({ subtitleTrack: id });
   }
 

@@ -72,11 +72,10 @@ export function saveProgress(
   const haveTracksChanged = audioTrack !== previous.audioTrack || subtitleTrack !== previous.subtitleTrack;
   if (getMemberName(session.token)) {
     if (haveTracksChanged) {
-      // A track that the member has not chosen says nothing about the member's languages.
-      const choice = {
-        ...(audioTrack !== previous.audioTrack && { audio_track: audioTrack }),
-        ...(subtitleTrack !== previous.subtitleTrack && { subtitle_track: subtitleTrack ?? "off" }),
-      };
+      // A track that the member has not chosen says nothing about the member's languages. Subtitles that change
+      // together with the audio have only followed it.
+      const choice =
+        audioTrack !== previous.audioTrack ? { audio_track: audioTrack } : { subtitle_track: subtitleTrack ?? "off" };
       // The film goes on even if no host can store the choice.
       putProgress(session, film.film_id, choice).then(onTracksSaved, () => undefined);
     }

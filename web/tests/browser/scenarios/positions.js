@@ -78,3 +78,25 @@ export async function pauseWhileOffline(driver) {
   await driver.page.setOfflineMode(false);
   await waitForStoredPosition(driver, (positionS) => Math.abs(positionS - pausedS) < 1);
 }
+
+export async function chooseAudio(driver) {
+  const { page } = driver;
+  const hasSubtitles = () => [...document.querySelector("video").textTracks].some(({ mode }) => mode === "showing");
+  const selectTrack = async (menu, item) => {
+    const stored = page.waitForResponse(
+      (reply) => reply.request().method() === "PUT" && reply.url().includes("/v1/me/"),
+    );
+    await driver.selectMenuItem(menu, item);
+    await stored;
+  };
+  await driver.openFilmPage();
+  await selectTrack("Audio", "French");
+  await page.waitForFunction(hasSubtitles);
+  await selectTrack("Audio", "English");
+  assert.equal((await callProgress(driver)).subtitle_track, null);
+
+  await selectTrack("Subtitles", "English");
+  await selectTrack("Subtitles", "Off");
+  await selectTrack("Audio", "French");
+  assert.equal(await page.evaluate(hasSubtitles), false);
+}
