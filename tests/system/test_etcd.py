@@ -220,6 +220,21 @@ def test_fleet_uses_tls_and_shares_two_logins_after_etcd_restarts(environment, s
     assert login_counts[:2] == [1, 1] and login_counts[2] > 1
 
 
+def test_fleet_uses_an_empty_etcd_before_and_after_it_has_users_again(environment, secure_cluster):
+    hosts = secure_cluster.hosts = [environment.start_host(secure_cluster.config) for _ in range(3)]
+    secure_cluster.wait_until_converged()
+    etcd = secure_cluster.etcd
+    etcd.kill()
+    shutil.rmtree(etcd.data_directory)
+    etcd.etcdctl = etcd.etcdctl[:-2]
+    etcd.start()
+    for number, host in enumerate(hosts):
+        wait_for_film(hosts[1], add_magnet(host, number))
+    etcd.enable_authentication()
+    for number, host in enumerate(hosts, len(hosts)):
+        wait_for_film(hosts[1], add_magnet(host, number))
+
+
 def test_host_with_a_wrong_password_gets_no_token_from_other_hosts(environment, secure_cluster):
     hosts = secure_cluster.hosts = [environment.start_host(secure_cluster.config) for _ in range(3)]
     secure_cluster.wait_until_converged()

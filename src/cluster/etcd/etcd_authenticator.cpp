@@ -27,7 +27,7 @@ EtcdAuthenticator::EtcdAuthenticator(EventLoop& loop, HttpClient& http, const Et
 Task<std::string> EtcdAuthenticator::get_token(std::size_t endpoint_index) {
   const TimePoint deadline = loop_.now() + etcd_request_timeout;
   Login& login = logins_[endpoint_index];
-  while (!options_.user.empty() && token_.empty()) {
+  while (!options_.user.empty() && token_.empty() && !is_authentication_disabled_) {
     if (!login.result || (login.result->is_ready() && loop_.now() >= login.retry_time)) {
       login.result = start_task(loop_, acquire_token(endpoint_index));
     }
@@ -37,7 +37,9 @@ Task<std::string> EtcdAuthenticator::get_token(std::size_t endpoint_index) {
 }
 
 void EtcdAuthenticator::discard_token(const std::string& token) {
-  if (!token.empty() && token == token_) {
+  if (token.empty()) {
+    is_authentication_disabled_ = false;
+  } else if (token == token_) {
     refused_token_ = std::exchange(token_, "");
   }
 }
@@ -64,6 +66,11 @@ Task<> EtcdAuthenticator::log_in(std::size_t endpoint_index) {
   try {
     const HttpResponse response = co_await http_.send(
         make_etcd_request(options_.endpoints[endpoint_index], "auth/authenticate", credentials), login_timeout);
+    if (response.status != 200 && response.body.view().find("authentication is not enabled") != std::string::npos) {
+      log_warning("etcd_authentication_disabled");
+      is_authentication_disabled_ = true;
+      co_return;
+    }
     check_etcd_response(response);
     token_ = Json::parse(response.body.view()).value("token", "");
     if (token_.empty()) {

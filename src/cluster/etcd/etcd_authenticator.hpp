@@ -16,13 +16,13 @@ class EtcdAuthenticator {
   /// `options` and `http` must outlive this object.
   EtcdAuthenticator(EventLoop& loop, HttpClient& http, const EtcdOptions& options);
 
-  /// Returns the token, which is empty if no user is configured. Without one, it logs in at that endpoint, and throws
-  /// if that has failed or is still in progress after `etcd_request_timeout`.
+  /// Returns the token, which is empty if no user is configured or etcd needs none. Without one, it logs in at that
+  /// endpoint, and throws if that has failed or is still in progress after `etcd_request_timeout`.
   Task<std::string> get_token(std::size_t endpoint_index);
   /// See Etcd::set_token_fetcher().
   void set_token_fetcher(const Etcd::TokenFetcher& fetch_token) { fetch_token_ = fetch_token; }
   std::string compute_credentials_digest() const;
-  /// Has no effect if `token` has been replaced already.
+  /// Has no effect if `token` has been replaced already. An empty one means that etcd now demands a login.
   void discard_token(const std::string& token);
   /// Call it after a timeout. A simple token names a Raft index, and an etcd that has been restored or emptied does not
   /// refuse it but waits for that index. This discards the token if only requests without it get a response.
@@ -49,6 +49,8 @@ class EtcdAuthenticator {
   std::string password_;
   std::string token_;
   std::string refused_token_;
+  /// An etcd that has lost its data has no users, and accepts no login until the operator has created them again.
+  bool is_authentication_disabled_ = false;
   Etcd::TokenFetcher fetch_token_;
   /// By endpoint.
   std::vector<Login> logins_;

@@ -159,7 +159,9 @@ class EtcdClient : public Etcd {
     if (request.credentials_digest != authenticator_.compute_credentials_digest()) {
       co_return "";
     }
-    authenticator_.discard_token(request.refused_token);
+    if (!request.refused_token.empty()) {
+      authenticator_.discard_token(request.refused_token);
+    }
     // This replaces a token that etcd no longer accepts.
     if (!token_validation_ || token_validation_->is_ready()) {
       token_validation_ = start_task(loop_, read_key("token-check"));
@@ -232,7 +234,10 @@ class EtcdClient : public Etcd {
         if (error.get_code() == ErrorCode::timeout) {
           authenticator_.start_token_check(endpoint_index);
         }
-        if (error.get_code() != ErrorCode::unauthorized || is_retry) {
+        // Without a token, etcd may take the common name of its gateway's certificate for the user.
+        const bool needs_login = error.get_code() == ErrorCode::unauthorized ||
+                                 (error.get_code() == ErrorCode::forbidden && token.empty() && !options_.user.empty());
+        if (!needs_login || is_retry) {
           throw;
         }
         authenticator_.discard_token(token);

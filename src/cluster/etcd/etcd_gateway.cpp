@@ -29,7 +29,8 @@ void check_etcd_response(const HttpResponse& response) {
   }
   ErrorCode code = response.status == 403 ? ErrorCode::forbidden : ErrorCode::catalogue_unavailable;
   // etcd refuses a JWT with status 400 once any user or role has changed.
-  if (response.status == 401 || contains_text("invalid auth token") || contains_text("revision of auth store is old")) {
+  if (response.status == 401 || contains_text("invalid auth token") || contains_text("revision of auth store is old") ||
+      contains_text("user name is empty")) {
     code = ErrorCode::unauthorized;
   }
   throw Error(code, fmt::format("status {}: {:.300}", response.status, body));
