@@ -224,6 +224,9 @@ Task<HttpResponse> edit_film(FilmApiContext& context, const ApiRequest& request)
   Json patch = body.get_json();
   const bool has_title = patch.erase("title") > 0 || patch.empty();
   const std::string title = has_title ? parse_title(body) : "";
+  if (!patch.empty()) {
+    require_metadata_support(context.membership);
+  }
   const auto edit = [&](FilmRecord& record) {
     FilmMetadata metadata = get_film_metadata(record);
     if (has_title) {

@@ -19,7 +19,16 @@ Task<std::optional<HttpResponse>> fetch_replaced_poster(FilmApiContext& context,
       image};
 }
 
+void require_metadata_support(const Membership& membership) {
+  if (membership.has_previous_release()) {
+    throw Error(ErrorCode::catalogue_unavailable,
+                "metadata and posters cannot be changed while a host is registered whose release would drop them; "
+                "repeat the command after the upgrade");
+  }
+}
+
 Task<HttpResponse> replace_poster(FilmApiContext& context, const ApiRequest& request) {
+  require_metadata_support(context.membership);
   const auto film = co_await fetch_requested_film(context, request);
   std::string digest;
   if (const std::string& image = request.http.body; request.http.method == "PUT") {
