@@ -321,7 +321,7 @@ paths:
                       path: {type: string}
                       size: {type: integer, minimum: 1}
                       piece_hashes: {type: string, description: "In base64, the SHA-1 of each 4 MiB. The last is padded with zeros."}
-                allow_incomplete: {type: boolean, description: Otherwise a video with a whole piece of zeros is refused as `source_damaged`.}
+                allow_incomplete: {type: boolean, description: Otherwise a file with a whole piece of zeros, or with nothing else, is refused as `source_damaged`.}
                 nfo_files:
                   type: array
                   maxItems: 2
@@ -336,11 +336,26 @@ paths:
               schema:
                 type: object
                 required: [film_id, is_new, warnings]
-                properties: {film_id: {type: string}, is_new: {type: boolean}, warnings: {type: array, items: {type: string}}}
+                properties:
+                  film_id: {type: string}
+                  is_new: {type: boolean}
+                  warnings: {type: array, items: {type: string}}
+                  omitted_files: {type: array, items: {type: integer}, description: The indexes in `files` of those that a known film lacks.}
         default: *error
 
   /v1/films/{film_id}/upload:
     parameters: *film
+    delete:
+      summary: Abandon an upload that has failed
+      description: It removes the film only if that is an upload that has never been kept. A restore brings such a film back.
+      security: *admin
+      responses:
+        "200":
+          description: Whether the film is removed.
+          content:
+            application/json:
+              schema: {type: object, required: [film_id, is_removed], properties: {film_id: {type: string}, is_removed: {type: boolean}}}
+        default: *error
     post:
       summary: Keep a film, and list the parts that the library lacks
       description: >
@@ -354,6 +369,10 @@ paths:
           description: >
             Parts leave out the bytes of other files, so a piece that a file shares with another is not verified. It is for a
             sender that has a checksum of its own.
+          schema: {type: boolean, default: false}
+        - name: preserve_release
+          in: query
+          description: A released film is refused as `conflict` with the reason `film_released`, instead of being kept again.
           schema: {type: boolean, default: false}
       responses:
         "200":
@@ -613,7 +632,7 @@ paths:
                 type: object
                 required: [film_id, restored, is_removed]
                 properties:
-                  {film_id: {type: string}, restored: {type: boolean}, is_removed: {type: boolean}}
+                  {film_id: {type: string}, restored: {type: boolean}, is_removed: {type: boolean}, poster_digest: {type: string}}
         default: *error
 
   /v1/revocation-state:
@@ -621,6 +640,7 @@ paths:
       summary: Export one page of the revocations of members, devices and links
       security: *admin
       parameters:
+        - {name: skip_failures, in: query, description: "A host that is not current says so in `failures`, instead of failing.", schema: {type: boolean}}
         - {name: after, in: query, description: The previous page's `next`., schema: {type: string}}
       responses:
         "200":
@@ -632,6 +652,7 @@ paths:
                 required: [entries, next]
                 properties:
                   entries: {type: array, items: {type: object, required: [key, member, revoked_at_s]}}
+                  failures: {type: array, items: {type: string}}
                   next: {type: [string, "null"]}
         default: *error
     post:

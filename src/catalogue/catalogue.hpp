@@ -188,6 +188,8 @@ struct RemovalOptions {
   /// The film is a torrent's main film, removed already or not, and its indexing adds no further episode. On return,
   /// the replica has every episode that it has added.
   bool ends_episodes = false;
+  /// The removal has no effect unless the film is an upload that has never been kept.
+  bool is_upload_cleanup = false;
 };
 
 /// The durable list of films. Reads come from a local replica and work while etcd is down. Writes return once they are

@@ -109,6 +109,32 @@ void write_changes(Addition& addition, const FilmRecord& previous, const FilmRec
   }
 }
 
+/// Erases the requests and pins of an `imported` export that `current` has as withdrawn_elsewhere. Their live marks
+/// protect no copy, and a join with them would cancel the expiry of the trash.
+void erase_outdated_marks(FilmEntry& imported, const FilmEntry& current) {
+  for (auto& [id, addition] : imported.additions) {
+    const auto known = current.additions.find(id);
+    if (known == current.additions.end()) {
+      continue;
+    }
+    // import_entry() has added this request. It applies only together with another live one.
+    auto import_request = addition.requests.extract(id);
+    for (const auto& [key, request] : known->second.requests) {
+      if (request.status == PinStatus::withdrawn_elsewhere) {
+        addition.requests.erase(key);
+      }
+    }
+    for (const auto& [key, pin] : known->second.pins) {
+      if (pin.release.status == PinStatus::withdrawn_elsewhere) {
+        addition.pins.erase(key);
+      }
+    }
+    if (addition.is_live()) {
+      addition.requests.insert(std::move(import_request));
+    }
+  }
+}
+
 }  // namespace
 
 void validate_record(const FilmRecord& record) {
@@ -295,6 +321,44 @@ void apply_adoption(FilmEntry& entry, const CommandId& command) {
     if (keep != false) {
       addition->pins[command.token].is_explicit = keep.has_value();
     }
+  }
+}
+
+bool is_unfinished_upload(const Addition* addition) {
+  const FilmRecord record = addition != nullptr ? derive_record({}, *addition) : FilmRecord();
+  return !record.upload_digest.empty() && !record.was_kept;
+}
+
+bool is_abandoned_upload(const FilmEntry& entry) {
+  return entry.find_current_addition() == nullptr && entry.find_restorable_addition() != nullptr &&
+         std::ranges::all_of(std::views::values(entry.additions),
+                             [](const Addition& addition) { return is_unfinished_upload(&addition); });
+}
+
+FilmEntry join_exported_entry(FilmEntry entry, const FilmEntry& exported) {
+  if (exported.fleet_id == entry.fleet_id) {
+    return join_entries(std::move(entry), exported);
+  }
+  FilmEntry imported = import_entry(exported, entry.fleet_id);
+  erase_outdated_marks(imported, entry);
+  const auto is_known = [&](const std::string& id) { return entry.additions.contains(id); };
+  if (std::ranges::any_of(std::views::keys(imported.additions), is_known)) {
+    return join_entries(std::move(entry), imported);
+  }
+  return entry;
+}
+
+void apply_restoration(FilmEntry& entry, const FilmEntry& exported, const CommandId& command) {
+  const auto was_kept = [](const Addition* addition) {
+    return addition != nullptr && derive_record({}, *addition).was_kept;
+  };
+  if (exported.fleet_id != entry.fleet_id &&
+      (entry.additions.empty() || (is_abandoned_upload(entry) && was_kept(exported.find_current_addition())))) {
+    FilmEntry imported = import_entry(exported, entry.fleet_id);
+    apply_adoption(imported, command);
+    entry = join_entries(std::move(entry), imported);
+  } else {
+    entry = join_exported_entry(std::move(entry), exported);
   }
 }
 

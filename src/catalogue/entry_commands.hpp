@@ -47,4 +47,16 @@ void apply_pin_purge(FilmEntry& entry);
 /// other fleet's commands withdraws it.
 void apply_adoption(FilmEntry& entry, const CommandId& command);
 
+/// Returns whether `addition`, which may be null, is an upload that has never been kept, and so never been confirmed.
+bool is_unfinished_upload(const Addition* addition);
+/// Returns whether the film is removed, and has only ever been an unfinished upload. `playhead add` removes those, so
+/// that is no operator's decision against the film.
+bool is_abandoned_upload(const FilmEntry& entry);
+
+/// Joins the entry of an export into `entry`. One of another fleet is ignored unless the two share an addition, because
+/// it says nothing about a film for which this fleet has a history of its own.
+FilmEntry join_exported_entry(FilmEntry entry, const FilmEntry& exported);
+/// The same, but a fleet without a history of the film adopts another fleet's. An abandoned upload is no history.
+void apply_restoration(FilmEntry& entry, const FilmEntry& exported, const CommandId& command);
+
 }  // namespace playhead

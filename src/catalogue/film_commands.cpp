@@ -11,32 +11,6 @@
 namespace playhead {
 namespace {
 
-/// Erases the requests and pins of an `imported` export that `current` has as withdrawn_elsewhere. Their live marks
-/// protect no copy, and a join with them would cancel the expiry of the trash.
-void erase_outdated_marks(FilmEntry& imported, const FilmEntry& current) {
-  for (auto& [id, addition] : imported.additions) {
-    const auto known = current.additions.find(id);
-    if (known == current.additions.end()) {
-      continue;
-    }
-    // import_entry() has added this request. It applies only together with another live one.
-    auto import_request = addition.requests.extract(id);
-    for (const auto& [key, request] : known->second.requests) {
-      if (request.status == PinStatus::withdrawn_elsewhere) {
-        addition.requests.erase(key);
-      }
-    }
-    for (const auto& [key, pin] : known->second.pins) {
-      if (pin.release.status == PinStatus::withdrawn_elsewhere) {
-        addition.pins.erase(key);
-      }
-    }
-    if (addition.is_live()) {
-      addition.requests.insert(std::move(import_request));
-    }
-  }
-}
-
 constexpr auto reserve_name = "removal-reserve";
 constexpr std::size_t reserve_size = 1 << 20;
 constexpr Duration removal_save_timeout = 2s;
@@ -198,6 +172,9 @@ Task<> FilmCatalogue::merge_stored_torrent(FilmId film, std::string digest) {
 
 Task<> FilmCatalogue::remove_film(FilmId film, RemovalOptions options) {
   const auto editor = [&](Edit& edit) -> Task<bool> {
+    if (options.is_upload_cleanup && !is_unfinished_upload(edit.entry.find_current_addition())) {
+      co_return false;
+    }
     const std::string previous = dump_json(edit.entry);
     apply_removal(edit.entry, options.should_purge ? PinStatus::purged : PinStatus::withdrawn, edit.command);
     for (Addition& addition : std::views::values(edit.entry.additions)) {
@@ -266,7 +243,7 @@ Task<> FilmCatalogue::undelete_film(FilmId film, std::optional<TorrentDescriptio
       co_return false;
     }
     if (edit.entry.find_restorable_addition() == nullptr) {
-      throw Error(ErrorCode::not_found, fmt::format("film {} is not in the trash; add its torrent", film));
+      throw Error(ErrorCode::not_found, fmt::format("film {} is not in the trash; add its torrent or files", film));
     }
     apply_undeletion(edit.entry, edit.command);
     const Addition& addition = *edit.entry.find_current_addition();
@@ -294,20 +271,7 @@ Task<bool> FilmCatalogue::restore_film(FilmId film, const FilmEntry& entry, std:
 Task<bool> FilmCatalogue::edit_restoration(const FilmEntry& restored, const std::optional<TorrentDescription>& torrent,
                                            Edit& edit) {
   const std::string previous = dump_json(edit.entry);
-  const bool is_foreign = restored.fleet_id != edit.entry.fleet_id;
-  const bool is_unknown = edit.entry.additions.empty();
-  FilmEntry imported = import_entry(restored, edit.entry.fleet_id);
-  if (is_foreign) {
-    erase_outdated_marks(imported, edit.entry);
-  }
-  const auto is_known = [&](const std::string& id) { return edit.entry.additions.contains(id); };
-  // Another fleet's entry says nothing about a film for which this fleet has a history of its own.
-  if (!is_foreign || is_unknown || std::ranges::any_of(std::views::keys(imported.additions), is_known)) {
-    edit.entry = join_entries(std::move(edit.entry), imported);
-  }
-  if (is_foreign && is_unknown) {
-    apply_adoption(edit.entry, edit.command);
-  }
+  apply_restoration(edit.entry, restored, edit.command);
   if (const Addition* addition = edit.entry.find_current_addition(); addition != nullptr && torrent) {
     const std::optional<EncodedTorrent> stored = co_await torrents_.load_stored_torrent(edit.film, *addition);
     if (!stored || (!torrent->metainfo.empty() && stored->decode().metainfo.empty())) {

@@ -49,7 +49,47 @@ bool is_torrent(const std::string& argument) {
                                           (!fs::is_regular_file(argument) || std::ifstream(argument).get() == 'd')));
 }
 
-void add_torrent(const ApiCommand& command, const std::string& argument) {
+/// Prints why peers are missing. `timeout` applies while no peer supplies the film.
+void poll_until_indexed(const std::function<Json()>& fetch_description, Duration timeout) {
+  TimePoint progress_time = std::chrono::steady_clock::now();
+  for (std::string printed_detail;; std::this_thread::sleep_for(indexing_poll_interval)) {
+    const Json description = fetch_description();
+    if (description.at("state") == "failed") {
+      throw Error::from_json(description.at("failure"));
+    }
+    if (description.at("state") == "ready") {
+      return;
+    }
+    const std::string reason = description.value("/indexing/reason"_json_pointer, "");
+    const std::string detail = description.value("/indexing/detail"_json_pointer, "");
+    if (reason != "connecting" && !detail.empty() && std::exchange(printed_detail, detail) != detail) {
+      fmt::print(stderr, "waiting for peers: {}\n", remove_control_characters(detail));
+    }
+    const TimePoint now = std::chrono::steady_clock::now();
+    progress_time = reason == "downloading" ? now : progress_time;
+    if (now - progress_time > timeout) {
+      throw Error(ErrorCode::timeout, description.value("/indexing/message"_json_pointer, "it is not indexed yet"));
+    }
+  }
+}
+
+void wait_for_torrent(const ApiCommand& command, const FleetClient& client, const std::string& film) {
+  const auto wait_for_film = [&client](const std::string& id) {
+    poll_until_indexed([&] { return client.call_api({.target = get_film_path(id)}); }, client.get_timeout());
+  };
+  wait_for_film(film);
+  // The episodes of a magnet link are known only now.
+  const Json videos = client.call_api({.target = get_film_path(film) + "/videos"}).at("videos");
+  for (const Json& video : command.has_argument("--file-index") ? Json::array() : videos) {
+    if (!video.at("film_id").is_null()) {
+      wait_for_film(video.at("film_id"));
+    }
+  }
+}
+
+/// Returns the film's id. A host that `has_answered` before and no longer does is restarting, so it is awaited.
+std::string add_torrent(const ApiCommand& command, const FleetClient& client, const std::string& argument,
+                        bool has_answered) {
   HttpRequest request{"POST", "/v1/films"};
   if (command.has_argument("--file-index")) {
     request.target += fmt::format("?file_index={}", command.get_argument<int>("--file-index"));
@@ -61,8 +101,16 @@ void add_torrent(const ApiCommand& command, const std::string& argument) {
   } else {
     request.headers["Content-Type"] = "application/x-bittorrent";
   }
-  const Json reply = command.call_api(request);
-  const std::string film = reply.at("film_id");
+  Json reply;
+  try {
+    reply = command.call_api(request);
+  } catch (const Error& error) {
+    if (!has_answered || (error.get_code() != ErrorCode::host_unreachable && error.get_code() != ErrorCode::draining)) {
+      throw;
+    }
+    reply = client.call_api(request);
+  }
+  std::string film = reply.at("film_id");
   write_all(STDOUT_FILENO, (command.has_argument("--json") ? dump_json(reply) : film) + "\n");
   if (!command.has_argument("--json") && reply.value("added_film_ids", Json()) == Json::array()) {
     fmt::print(stderr, "the catalogue already has this film; it gains any new trackers\n");
@@ -70,16 +118,7 @@ void add_torrent(const ApiCommand& command, const std::string& argument) {
   if (!command.has_argument("--json") && reply.at("videos").size() > 1) {
     print_videos(reply.at("videos"), stderr);
   }
-  if (command.has_argument("--wait")) {
-    wait_until_indexed(command, film);
-    // The episodes of a magnet link are known only now.
-    const Json videos = command.call_api({.target = get_film_path(film) + "/videos"}).at("videos");
-    for (const Json& video : command.has_argument("--file-index") ? Json::array() : videos) {
-      if (!video.at("film_id").is_null()) {
-        wait_until_indexed(command, video.at("film_id"));
-      }
-    }
-  }
+  return film;
 }
 
 /// The torrents come first, so that local files can complete them. One that is refused does not stop the others.
@@ -101,19 +140,33 @@ void add_films(const ApiCommand& command) {
     throw CLI::ValidationError("--wait", "a torrent could wait for the files that follow it; add the two separately");
   }
   int exit_code = EXIT_SUCCESS;
-  for (const std::size_t index : torrent_indexes) {
+  const auto run_step = [&](std::size_t index, std::string_view failure_label, const std::function<void()>& step) {
     try {
-      add_torrent(command, arguments[index]);
+      step();
     } catch (const std::runtime_error& exception) {
       const ExitCode own_code = get_exit_code(Error::from_exception(exception).get_code());
-      if (arguments.size() == 1 || own_code == exit_not_permitted) {
+      if (arguments.size() == 1 || own_code == exit_not_permitted ||
+          dynamic_cast<const FleetError*>(&exception) != nullptr) {
         throw;
       }
       // A URL or a magnet link may hold a passkey.
       const bool is_file = !is_url(arguments[index]) && !arguments[index].starts_with("magnet:");
       const std::string name = is_file ? arguments[index] : fmt::format("argument {}", index + 1);
-      fmt::print(stderr, "{}\n", remove_control_characters(fmt::format("skipped {}: {}", name, exception.what())));
+      fmt::print(stderr, "{}\n",
+                 remove_control_characters(fmt::format("{} {}: {}", failure_label, name, exception.what())));
       exit_code = std::max<int>(exit_code, own_code);
+    }
+  };
+  ProgressReporter reporter(0);
+  const FleetClient client(command, reporter);
+  std::map<std::size_t, std::string> films;
+  for (const std::size_t index : torrent_indexes) {
+    run_step(index, "skipped",
+             [&] { films.emplace(index, add_torrent(command, client, arguments[index], !films.empty())); });
+  }
+  if (command.has_argument("--wait")) {
+    for (const auto& film : films) {
+      run_step(film.first, "added, but not ready:", [&] { wait_for_torrent(command, client, film.second); });
     }
   }
   exit_code = std::max(exit_code, paths.empty() ? EXIT_SUCCESS : import_files(command, paths));
@@ -131,20 +184,7 @@ void list_videos(const ApiCommand& command) {
 }  // namespace
 
 void wait_until_indexed(const ApiCommand& command, const std::string& film) {
-  for (std::string printed_detail;; std::this_thread::sleep_for(indexing_poll_interval)) {
-    const Json description = command.call_api({.target = get_film_path(film)});
-    if (description.at("state") == "failed") {
-      throw Error::from_json(description.at("failure"));
-    }
-    if (description.at("state") == "ready") {
-      return;
-    }
-    const std::string detail = description.value("/indexing/detail"_json_pointer, "");
-    if (description.value("/indexing/reason"_json_pointer, "") != "connecting" && !detail.empty() &&
-        std::exchange(printed_detail, detail) != detail) {
-      fmt::print(stderr, "waiting for peers: {}\n", remove_control_characters(detail));
-    }
-  }
+  poll_until_indexed([&] { return command.call_api({.target = get_film_path(film)}); }, Duration::max());
 }
 
 void add_import_commands(CLI::App& app) {

@@ -36,8 +36,8 @@ Json make_patch(const ApiCommand& command) {
       const bool is_number = name == "year" || name == "season" || name == "episode";
       const std::string text = command.get_argument(option);
       int number = 0;
-      const bool is_integer =
-          std::from_chars(text.data(), text.data() + text.size(), number).ptr == text.data() + text.size();
+      const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+      const bool is_integer = error == std::errc() && end == text.data() + text.size();
       patch[name] = is_number && is_integer ? Json(number) : Json(text);
       patch[name] = text.empty() ? Json() : patch[name];
     }

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "core/log.hpp"
+#include "import/incomplete_file.hpp"
 #include "import/local_names.hpp"
 #include "import/nfo_reader.hpp"
 #include "indexing/film_importer.hpp"
@@ -15,17 +16,32 @@ namespace {
 
 constexpr Duration minimum_claim_interval = 50ms;
 
-/// A download or a copy that has allocated its file leaves zeros where it has not written. No encoder writes that many.
-void require_no_zero_piece(const HashedFile& video) {
-  static const std::string zero_hash = hash_upload_piece("");
-  for (std::int64_t index = 0; index < video.size / upload_piece_size; ++index) {
-    if (video.piece_hashes.compare(index * piece_hash_size, piece_hash_size, zero_hash) == 0) {
-      throw Error(ErrorCode::source_damaged,
-                  fmt::format("it is incomplete: {} MiB from offset {} are zeros, as in an unfinished download or copy",
-                              upload_piece_size >> 20, index * upload_piece_size),
-                  {{"reason", "incomplete_file"}});
+/// Returns the digests of the files that are played as one, such as the VOB files of a DVD.
+std::vector<std::string> list_source_digests(const TorrentDescription& torrent) {
+  const std::map<int, HashedFile> files = list_upload_files(torrent.metainfo);
+  std::vector digests{compute_upload_digest(files.at(0))};
+  for (const int index : torrent.appended_file_indexes) {
+    // Audio files are appended too. Like subtitle files, they do not make it another video.
+    if (guess_file_kind({.path = files.at(index).path}) == FileKind::video) {
+      digests.push_back(compute_upload_digest(files.at(index)));
     }
   }
+  return digests;
+}
+
+/// Returns the indexes of those of `files` whose content `torrent` lacks.
+std::vector<std::size_t> list_omitted_files(const std::vector<HashedFile>& files, const TorrentDescription& torrent) {
+  std::set<std::string> digests;
+  for (const auto& [index, file] : list_upload_files(torrent.metainfo)) {
+    digests.insert(compute_upload_digest(file));
+  }
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < files.size(); ++index) {
+    if (!digests.contains(compute_upload_digest(files[index]))) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
 }
 
 /// Sets the title and the metadata from the name and the .nfo files. Returns a warning for each unreadable one.
@@ -108,7 +124,7 @@ Task<CreatedUpload> UploadService::create_upload(NewUpload upload) {
     torrent.metainfo = make_upload_metainfo(upload.name, upload.files);
     validate_new_metainfo(torrent.metainfo);
     if (!upload.allows_incomplete) {
-      require_no_zero_piece(upload.files.front());
+      std::ranges::for_each(upload.files, require_no_zero_piece);
     }
     const TorrentContents contents = inspect_torrent(torrent);
     record.id = contents.make_film_id(std::nullopt);
@@ -118,41 +134,59 @@ Task<CreatedUpload> UploadService::create_upload(NewUpload upload) {
     torrent.appended_file_indexes = record.source->appended_file_indexes;
     return describe_upload(upload, named_ids, record);
   });
-  for (const TimePoint start_time = loop_.now(); !find_uploaded_film(record.upload_digest);) {
-    if (co_await transfer_.claim_digest(record.upload_digest, record.id) == record.id) {
+  const std::vector<std::string> source_digests = list_source_digests(torrent);
+  const std::string claim = fmt::format("{}", fmt::join(source_digests, "+"));
+  for (const TimePoint start_time = loop_.now(); !(co_await find_upload(source_digests)).film;) {
+    if (co_await transfer_.claim_digest(claim, record.id) == record.id) {
       break;
     }
     // Another host is adding the video under another name. If that fails, its claim expires.
     co_await loop_.sleep_for(minimum_claim_interval + (loop_.now() - start_time) / 10);
   }
   const Subscription lock = co_await creation_mutex_.acquire();
-  if (const std::optional<FilmId> known = find_uploaded_film(record.upload_digest)) {
-    if (*known == record.id && !co_await has_torrent(record.id)) {
-      co_await catalogue_.add_film(record, std::move(torrent));
-    }
-    co_return CreatedUpload{*known};
+  const KnownUpload known = co_await find_upload(source_digests);
+  if (known.film) {
+    co_return CreatedUpload{.film_id = *known.film, .omitted_files = list_omitted_files(upload.files, known.torrent)};
   }
+  // With the same names as before, this restores the lost torrent.
   co_await catalogue_.add_film(record, std::move(torrent));
+  if (known.films_without_torrent.contains(record.id)) {
+    co_return CreatedUpload{record.id};
+  }
+  for (const FilmId& film : known.films_without_torrent) {
+    warnings.push_back(fmt::format(
+        "film {} had this video under other names and has lost its torrent; restore a backup, or remove it", film));
+  }
   log_info("film_added", {{"film", record.id}, {"is_upload", true}});
   co_return CreatedUpload{record.id, true, std::move(warnings)};
 }
 
-std::optional<FilmId> UploadService::find_uploaded_film(const std::string& digest) const {
+Task<KnownUpload> UploadService::find_upload(std::vector<std::string> source_digests) {
+  std::vector<FilmId> candidates;
   for (const auto& [id, film] : catalogue_.get_films()) {
-    if (!digest.empty() && film->upload_digest == digest) {
-      return id;
+    if (!film->upload_digest.empty() && film->upload_digest == source_digests.front()) {
+      candidates.push_back(id);
     }
   }
-  return std::nullopt;
+  KnownUpload known;
+  for (const FilmId& id : candidates) {
+    try {
+      if (TorrentDescription torrent = co_await catalogue_.load_torrent(id);
+          list_source_digests(torrent) == source_digests) {
+        co_return KnownUpload{id, std::move(torrent)};
+      }
+    } catch (const Error& error) {
+      log_debug("known_torrent_unavailable", error.to_json());
+      if (catalogue_.find_summary(id)) {
+        known.films_without_torrent.insert(id);
+      }
+    }
+  }
+  co_return known;
 }
 
-Task<bool> UploadService::has_torrent(FilmId film) {
-  try {
-    co_return !(co_await catalogue_.load_torrent(film)).metainfo.empty();
-  } catch (const Error& error) {
-    log_debug("known_torrent_unavailable", error.to_json());
-  }
-  co_return false;
+Task<> UploadService::abandon_upload(FilmId film) {
+  return catalogue_.remove_film(std::move(film), {.is_upload_cleanup = true});
 }
 
 Task<std::vector<FilmId>> UploadService::find_torrent_films(std::int64_t size) {
@@ -227,17 +261,20 @@ Task<std::shared_ptr<const FilmLayout>> UploadService::load_layout(std::shared_p
   co_return layout;
 }
 
-Task<UploadState> UploadService::resume_upload(std::shared_ptr<const FilmSummary> film) {
+Task<UploadState> UploadService::resume_upload(std::shared_ptr<const FilmSummary> film, bool preserves_release) {
   const FilmId id = film->id;
   if (film->state == FilmState::failed) {
     if (!film->upload_digest.empty() && film->is_new()) {
-      co_await catalogue_.remove_film(id, {.should_purge = true});
+      co_await catalogue_.remove_film(id, {.should_purge = true, .is_upload_cleanup = true});
     }
     throw Error::from_json(film->failure);
   }
   if (!film->source || film->keep == false || (!film->keep && !film->was_kept)) {
     const auto [torrent, source] = co_await load_source(film);
     const auto keep_source = [&](FilmRecord& record) {
+      if (preserves_release && record.keep == false) {
+        throw Error(ErrorCode::conflict, "it has been released meanwhile", {{"reason", "film_released"}});
+      }
       if (!record.source && record.addition_version == film->addition_version) {
         record.source = source;
         record.is_file_undecided = false;

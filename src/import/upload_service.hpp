@@ -13,7 +13,7 @@ struct NewUpload {
   std::vector<HashedFile> files;
   /// The name and the content of each .nfo file. A later one takes precedence.
   std::vector<std::pair<std::string, std::string>> nfo_files;
-  /// Otherwise a video with a piece of zeros is refused.
+  /// Otherwise a file with a piece of zeros is refused.
   bool allows_incomplete = false;
 };
 
@@ -21,10 +21,19 @@ struct CreatedUpload {
   FilmId film_id;
   /// False if the catalogue has a film that was uploaded with the same video, under any name.
   bool is_new = false;
-  /// One for each .nfo file that has been ignored.
+  /// One for each .nfo file that has been ignored, and for each film that this one replaces.
   std::vector<std::string> warnings;
+  /// Unless `is_new`, the indexes in NewUpload::files of those that the film has been added without.
+  std::vector<std::size_t> omitted_files;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CreatedUpload, film_id, is_new, warnings)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CreatedUpload, film_id, is_new, warnings, omitted_files)
+
+struct KnownUpload {
+  std::optional<FilmId> film;
+  TorrentDescription torrent;
+  /// If there is no `film`, those that may have had the video.
+  std::set<FilmId> films_without_torrent;
+};
 
 struct UploadState {
   std::shared_ptr<const FilmSummary> record;
@@ -51,13 +60,16 @@ class UploadService {
 
   /// Adds the film to the catalogue, unless that has it. With the same names as before, it restores a lost torrent.
   Task<CreatedUpload> create_upload(NewUpload upload);
-  std::optional<FilmId> find_uploaded_film(const std::string& digest) const;
-  Task<bool> has_torrent(FilmId film);
+  /// Finds the upload whose video consists of the files with these results of compute_upload_digest(), at least one.
+  Task<KnownUpload> find_upload(std::vector<std::string> source_digests);
+  /// Removes the film if it is an upload that has never been kept.
+  Task<> abandon_upload(FilmId film);
   /// Returns the films that came from a torrent, and whose video has `size` bytes.
   Task<std::vector<FilmId>> find_torrent_films(std::int64_t size);
   /// Makes the library keep the film, and returns what it lacks. Throws the failure of a film that cannot be indexed,
-  /// after removing it if it is an upload that has never played. Throws ErrorCode::disk_full if it does not fit.
-  Task<UploadState> resume_upload(std::shared_ptr<const FilmSummary> film);
+  /// after removing it if it is an upload that has never played. Throws ErrorCode::disk_full if it does not fit, and
+  /// with `preserves_release`, ErrorCode::conflict if it is released.
+  Task<UploadState> resume_upload(std::shared_ptr<const FilmSummary> film, bool preserves_release);
   /// Returns once the part is durable. Throws like FilmLayout::extract_chunks(). It awaits `wait_for_turn` with the
   /// size of each chunk before it sends that, because a whole part would fill the queue of the host's link.
   Task<> write_part(std::shared_ptr<const FilmSummary> film, UploadPart part, PartScope scope, Bytes body,

@@ -194,6 +194,13 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
     co_await publish_outputs(loop_, segments_, make_media_index_key(film, outcome.get_track_profile()),
                              indexed.outputs);
     indexing.outputs.set_value(indexed.outputs);
+    if (record->is_new() && !record->upload_digest.empty() && !co_await source_manager_.is_stored(film)) {
+      // It has no swarm that could supply the rest to a viewer.
+      log_info("upload_awaited", {{"film", film}});
+      for (ExponentialBackoff backoff(10ms, 500ms); !co_await source_manager_.is_stored(film);) {
+        co_await backoff.wait(loop_, stop);
+      }
+    }
     outcome.info = indexed.info;
     // The catalogue keeps every record in memory.
     outcome.info.timeline.cuts.reset();

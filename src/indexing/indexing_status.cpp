@@ -73,7 +73,8 @@ Task<IndexingStatuses> fetch_indexing_statuses(Rpc& rpc, const Membership& membe
   for (const auto& film : films) {
     if (const auto status = statuses.find(film->id);
         status != statuses.end() && !film->upload_digest.empty() &&
-        (status->second.reason == "connecting" || status->second.reason == "no_peers")) {
+        ((film->is_new() && status->second.reason != "queued") || status->second.reason == "connecting" ||
+         status->second.reason == "no_peers")) {
       status->second = {"uploading", 0, "waiting for the rest of its upload"};
     }
   }

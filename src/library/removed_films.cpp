@@ -86,7 +86,7 @@ std::vector<RemovedFilm> list_removed_films(const Catalogue& catalogue, Duration
   for (const FilmId& film : catalogue.list_removed_films()) {
     const std::shared_ptr<const FilmEntry> entry = catalogue.find_entry(film);
     const Addition* const addition = entry ? entry->find_restorable_addition() : nullptr;
-    if (addition != nullptr && !is_expired(*addition, trash_retention)) {
+    if (addition != nullptr && !is_expired(*addition, trash_retention) && !is_abandoned_upload(*entry)) {
       const FilmRecord record = derive_record(film, *addition);
       films.push_back({film, record.title, get_removal_time_s(*addition),
                        find_expiry_time_s(*addition, trash_retention), record.source ? record.source->size : 0, 0,
@@ -127,11 +127,12 @@ Task<> undelete_film(const LibraryContext& context, FilmId film, Duration trash_
     const std::shared_ptr<const FilmEntry> entry = context.catalogue.find_entry(film);
     const Addition* const addition = entry ? entry->find_restorable_addition() : nullptr;
     if (addition != nullptr && is_expired(*addition, trash_retention)) {
-      throw Error(ErrorCode::not_found, fmt::format("film {} has expired from the trash; add its torrent", film));
+      throw Error(ErrorCode::not_found,
+                  fmt::format("film {} has expired from the trash; add its torrent or files", film));
     }
     if (addition != nullptr && co_await is_source_reclaimed(context, derive_record(film, *addition))) {
       throw Error(ErrorCode::not_found,
-                  fmt::format("no host has a copy of film {} in its trash any more; add its torrent", film));
+                  fmt::format("no host has a copy of film {} in its trash any more; add its torrent or files", film));
     }
   }
   co_await context.catalogue.undelete_film(film, std::move(torrent));

@@ -79,6 +79,11 @@ std::vector<HostId> StoredFileReader::list_holders(const FilmId& film) {
   return is_located ? holders : list_placed_hosts(film);
 }
 
+Task<bool> StoredFileReader::is_stored(FilmId film) {
+  const std::shared_ptr<const FilmLocation> location = co_await ask_owner(std::move(film));
+  co_return !list_whole_copies(*location).empty();
+}
+
 std::vector<HostId> StoredFileReader::list_placed_hosts(const FilmId& film) const {
   const HostDirectory& directory = context_.hosts;
   std::vector<HostId> hosts = directory.rank_with_held_hosts(film.value, get_copy_count(directory.get_fleet_size()));

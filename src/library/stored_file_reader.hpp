@@ -14,6 +14,8 @@ class StoredFileReader {
   Task<Bytes> read_range(FilmId film, ByteRange range, std::stop_token stop);
   /// See FilmSourceManager::list_holders().
   std::vector<HostId> list_holders(const FilmId& film);
+  /// See FilmSourceManager::is_stored().
+  Task<bool> is_stored(FilmId film);
 
  private:
   struct CachedLocation {

@@ -9,6 +9,7 @@
 #include "core/info_hash.hpp"
 #include "migration/legacy_entry.hpp"
 #include "swarm/torrent_contents.hpp"
+#include "swarm/torrent_editing.hpp"
 #include "swarm/torrent_validation.hpp"
 
 namespace playhead {
@@ -77,6 +78,18 @@ void validate_torrent(const FilmRecord& record, const TorrentDescription& torren
   }
 }
 
+/// Throws if a member has the wrong type, also one that no record shows at present.
+void validate_members(const FilmEntry& entry) {
+  for (const Addition& addition : std::views::values(entry.additions)) {
+    for (const Register<Json>& group : std::views::values(addition.groups)) {
+      Json(group.value.get<Json::object_t>()).get<FilmRecord>();
+    }
+    for (const SourceIndex& index : std::views::values(addition.indexes)) {
+      Json(index.members.value.get<Json::object_t>()).get<FilmRecord>();
+    }
+  }
+}
+
 ExportedFilm parse_exported_film(const Json& entry) {
   try {
     if (!entry.at("version").is_number_integer() || entry.at("version") < 1 || entry.at("version") > export_version) {
@@ -105,6 +118,7 @@ ExportedFilm parse_exported_film(const Json& entry) {
                               {"torrent_digest", EncodedTorrent(exported.film, exported.get_torrent()).digest}};
       exported.entry = convert_legacy_entry(legacy_entry, legacy_fleet_id);
     }
+    validate_members(*exported.entry);
     if (exported.entry->additions.empty() || exported.entry->get_latest_timestamp() > max_timestamp) {
       throw std::invalid_argument(fmt::format("its entry has no addition, or a timestamp above {}", max_timestamp));
     }
@@ -159,25 +173,61 @@ Task<Json> export_catalogue_page(Catalogue& catalogue, FilmId after, bool skips_
   co_return Json{{"entries", entries}, {"next", next}, {"failures", failures}};
 }
 
-bool is_abandoned_upload(const FilmEntry& entry) {
-  return entry.find_current_addition() == nullptr && entry.find_restorable_addition() != nullptr &&
-         std::ranges::all_of(std::views::values(entry.additions), [](const Addition& addition) {
-           const FilmRecord record = derive_record({}, addition);
-           return record.is_new() && !record.upload_digest.empty();
-         });
+Json join_exported_films(const Json& current, const Json& previous) {
+  auto joined = current.get<ExportedFilm>();
+  const auto earlier = previous.get<ExportedFilm>();
+  const FilmEntry current_entry = joined.entry.value();
+  joined.entry = join_exported_entry(current_entry, earlier.entry.value());
+  const std::shared_ptr<const FilmRecord> record = derive_record(joined.film, *joined.entry);
+  if (!record) {
+    return ExportedFilm{.film = joined.film, .entry = joined.entry};
+  }
+  if (earlier.record && earlier.record->was_kept && is_unfinished_upload(joined.entry->find_current_addition())) {
+    // If the upload is abandoned, the film must not leave the backup with it.
+    return previous;
+  }
+  const auto get_digests = [](const FilmEntry& entry) {
+    const Addition* addition = entry.find_current_addition();
+    return addition != nullptr ? addition->list_current_torrents() : std::vector<std::string>();
+  };
+  TorrentDescription torrent = joined.get_torrent();
+  if (!earlier.record) {
+    if (!joined.record) {
+      // Neither has a torrent for the addition that the join has made current.
+      return current;
+    }
+  } else if (!joined.record ||
+             (torrent.metainfo.empty() && get_digests(*joined.entry) == get_digests(*earlier.entry))) {
+    torrent = earlier.get_torrent();
+  } else if (get_digests(*joined.entry) != get_digests(current_entry)) {
+    torrent = merge_torrents(earlier.get_torrent(), torrent);
+  } else if (torrent.metainfo.empty()) {
+    torrent = merge_torrents(torrent, earlier.get_torrent());
+  }
+  if (record->source) {
+    torrent.file_index = record->source->file_index;
+    torrent.appended_file_indexes = record->source->appended_file_indexes;
+  }
+  return ExportedFilm{export_version,
+                      joined.film,
+                      *record,
+                      encode_base64(torrent.metainfo.view()),
+                      torrent.magnet,
+                      torrent.file_index,
+                      torrent.appended_file_indexes,
+                      joined.entry};
 }
 
 Task<Json> restore_catalogue_entry(Catalogue& catalogue, Json entry) {
   const ExportedFilm exported = parse_exported_film(entry);
   const bool is_written = co_await catalogue.restore_film(
       exported.film, *exported.entry, exported.record ? std::optional(exported.get_torrent()) : std::nullopt);
-  if (const auto current = catalogue.find_entry(exported.film);
-      exported.record && exported.record->was_kept && current && is_abandoned_upload(*current)) {
-    co_await catalogue.undelete_film(exported.film, exported.get_torrent());
+  const std::shared_ptr<const FilmSummary> current = catalogue.find_summary(exported.film);
+  Json reply{{"film_id", exported.film}, {"restored", is_written}, {"is_removed", exported.record && !current}};
+  if (current && !current->poster_digest.empty()) {
+    reply["poster_digest"] = current->poster_digest;
   }
-  co_return Json{{"film_id", exported.film},
-                 {"restored", is_written},
-                 {"is_removed", exported.record && !catalogue.find_film(exported.film)}};
+  co_return reply;
 }
 
 }  // namespace playhead

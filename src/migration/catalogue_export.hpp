@@ -12,12 +12,12 @@ namespace playhead {
 Task<Json> export_catalogue_page(Catalogue& catalogue, FilmId after, bool skips_failures = false);
 
 /// Restores one entry of an export of any release. Returns {"film_id", "restored": whether the durable catalogue lacked
-/// any of it, "is_removed": whether the entry is a film that has been removed since, and so stays removed}. Throws
-/// ErrorCode::bad_request.
+/// any of it, "is_removed": whether the entry is a film that has been removed since, and so stays removed}, and the
+/// "poster_digest" of a film whose poster is replaced. Throws ErrorCode::bad_request.
 Task<Json> restore_catalogue_entry(Catalogue& catalogue, Json entry);
 
-/// Returns whether the film is removed, and has only ever been an upload that did not finish. `playhead add` removes
-/// those, so that is no operator's decision against the film.
-bool is_abandoned_upload(const FilmEntry& entry);
+/// Returns the join of two exported entries of one film, in the fleet of `current`. It has metainfo if either has.
+/// Throws Json::exception or an Error if one is invalid.
+Json join_exported_films(const Json& current, const Json& previous);
 
 }  // namespace playhead

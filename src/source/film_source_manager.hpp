@@ -35,6 +35,8 @@ class FilmSourceManager {
   /// Returns this host if it stores all of the film's file, and otherwise the reachable hosts that are known to. While
   /// the film's owner has yet to name them, it returns the hosts on which the copies belong.
   virtual std::vector<HostId> list_holders(const FilmId& /*film*/) { return {}; }
+  /// Asks the film's owner whether a reachable host stores all of the film's file.
+  virtual Task<bool> is_stored(FilmId /*film*/) { co_return true; }
 };
 
 }  // namespace playhead

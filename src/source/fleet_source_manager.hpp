@@ -52,6 +52,7 @@ class FleetSourceManager final : public FilmSourceManager {
   void set_viewer_positions(const FilmId& film, const SegmentSet& positions) override;
   Task<Bytes> read_stored(FilmId film, ByteRange range, std::stop_token stop) override;
   std::vector<HostId> list_holders(const FilmId& film) override { return stored_files_.list_holders(film); }
+  Task<bool> is_stored(FilmId film) override { return stored_files_.is_stored(std::move(film)); }
 
  private:
   struct Session {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,9 @@ std::string hash_upload_piece(std::string_view piece);
 
 /// The first of `files` has the index 0. Throws ErrorCode::bad_request if a file is empty or lacks hashes.
 Bytes make_upload_metainfo(const std::string& name, const std::vector<HashedFile>& files);
+
+/// The inverse of make_upload_metainfo(), but a path is only a name. The keys are the files' indexes in the torrent.
+std::map<int, HashedFile> list_upload_files(const Bytes& metainfo);
 
 /// Returns the FilmRecord::upload_digest of a video.
 std::string compute_upload_digest(const HashedFile& video);

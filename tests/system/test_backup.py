@@ -113,6 +113,7 @@ def test_a_film_that_was_being_indexed_again_is_restored_without_its_swarm(envir
     entry["record"] |= {"state": "indexing", "info": {}, "was_kept": was_kept}
     (backup / "catalogue.jsonl").write_text(json.dumps(entry))
     shutil.rmtree(backup / "copies")
+    (backup / "catalogue.jsonl.sha256").write_text(hashlib.sha256(json.dumps(entry).encode()).hexdigest())
     other_host = environment.start_host()
 
     assert get_output(run_on_host(other_host, "restore", backup, "--timeout", "60")).startswith("1 films are kept")

@@ -2,6 +2,7 @@
 
 #include <fstream>
 #include <ranges>
+#include <regex>
 
 #include <fcntl.h>
 #include <sys/file.h>
@@ -38,12 +39,22 @@ std::string make_safe_text(std::string_view text, std::size_t maximum_size) {
   return safe_text;
 }
 
+/// Windows reserves the names of its devices, also before a dot.
+std::string escape_device_name(const std::string& name) {
+  static const std::regex pattern(R"(^(con|prn|aux|nul|(com|lpt)([0-9]|¹|²|³)|conin\$|conout\$) *(\.|$))",
+                                  std::regex::icase);
+  return std::regex_search(name, pattern) ? '_' + name : name;
+}
+
 /// The result is neither empty nor "." or "..".
 std::string make_safe_name(const fs::path& name) {
   std::string safe_name = make_safe_text(name.stem().string(), maximum_stem_size) +
                           make_safe_text(name.extension().string(), maximum_extension_size);
-  return safe_name.empty() || safe_name.ends_with('.') || safe_name.ends_with(' ') ? safe_name + '_' : safe_name;
+  return escape_device_name(safe_name.empty() || safe_name.ends_with('.') || safe_name.ends_with(' ') ? safe_name + '_'
+                                                                                                      : safe_name);
 }
+
+fs::path get_checksum_path(const fs::path& list_path) { return list_path.string() + ".sha256"; }
 
 fs::path get_manifest_path(const std::string& film) {
   return fs::path(manifest_directory_name) / check_file_name(film + ".json");
@@ -169,22 +180,46 @@ void BackupDirectory::commit_metadata(const fs::path& temporary_path, const fs::
   commit_file(temporary_path, relative_path);
 }
 
+void BackupDirectory::commit_list(const fs::path& temporary_path, const std::string& name) const {
+  const LocalFile content(temporary_path);
+  const std::string sha256 = content.compute_sha256(content.get_size(), [](std::int64_t) {});
+  commit_metadata(temporary_path, name);
+  write_file(get_checksum_path(name), fmt::format("{}  {}\n", sha256, name));
+}
+
+bool BackupDirectory::has_had_list(const std::string& name) const {
+  return fs::exists(get_path(get_checksum_path(name))) || fs::exists(get_path(fs::path(copy_directory_name) / name)) ||
+         fs::exists(get_path(manifest_directory_name));
+}
+
 std::optional<MetadataFile> BackupDirectory::find_metadata(const fs::path& relative_path) const {
   const fs::path path = get_path(relative_path);
   const fs::path copy_path = get_path(copy_directory_name / relative_path);
   const std::optional<InspectedFile> original = inspect_file(path, false);
   const std::optional<InspectedFile> copy = inspect_file(copy_path, true);
-  const bool is_original_intact = original && copy && original->computed_checksum == copy->stored_checksum;
-  const bool is_copy_intact = copy && copy->computed_checksum == copy->stored_checksum;
-  if (is_copy_intact && !is_original_intact) {
+  if (copy && copy->computed_checksum == copy->stored_checksum) {
+    if (original && original->computed_checksum == copy->stored_checksum) {
+      return MetadataFile{path, original->size, true};
+    }
+    // An interrupted commit_metadata() leaves this too.
     return MetadataFile{copy_path, copy->size, true,
-                        fmt::format("{} is missing or damaged, so its copy is read", path.string())};
+                        fmt::format("{} is read from its copy, which is intact and differs", path.string())};
   }
   if (!original) {
     return std::nullopt;
   }
-  return MetadataFile{path, original->size, is_original_intact,
-                      copy && !is_copy_intact ? fmt::format("{} is damaged", copy_path.string()) : ""};
+  const std::string& checksum = original->computed_checksum;
+  // Two files that are truncated to nothing are equal too.
+  const bool equals_copy =
+      copy && (checksum == copy->stored_checksum || (copy->size > 0 && checksum == copy->computed_checksum));
+  std::string listed_checksum;
+  std::ifstream(get_checksum_path(path)) >> listed_checksum;
+  if (equals_copy || checksum == listed_checksum + "\n") {
+    return MetadataFile{path, original->size, true, fmt::format("{} is missing or damaged", copy_path.string())};
+  }
+  return MetadataFile{
+      path, original->size, false,
+      fmt::format("{} matches no checksum and has no intact copy, so it may lack entries", path.string())};
 }
 
 BackupManifest BackupDirectory::read_manifest(const std::string& film) const {
@@ -203,7 +238,7 @@ void BackupDirectory::write_manifest(const std::string& film, const BackupManife
 }
 
 void BackupDirectory::repair_manifest(const std::string& film) const {
-  if (const auto file = find_metadata(get_manifest_path(film)); file && (!file->is_verified || !file->damage.empty())) {
+  if (const auto file = find_metadata(get_manifest_path(film)); file && !file->damage.empty()) {
     write_manifest(film, read_manifest(film));
   }
 }
@@ -226,7 +261,7 @@ void BackupDirectory::write_checksum_list() const {
 }
 
 std::string BackupDirectory::make_film_directory(const std::string& film, const std::string& title) {
-  return fmt::format("films/{} [{}]", make_safe_text(title, maximum_stem_size),
+  return fmt::format("films/{} [{}]", escape_device_name(make_safe_text(title, maximum_stem_size)),
                      make_safe_text(film, maximum_stem_size));
 }
 

@@ -43,7 +43,7 @@ struct MetadataFile {
   std::int64_t size = 0;
   /// The content has the checksum with which it was written.
   bool is_verified = false;
-  /// Which of the two files is missing or damaged; empty if both are intact, or if there is no copy.
+  /// What is wrong with the file or its copy; empty if both are intact.
   std::string damage;
 };
 
@@ -71,6 +71,10 @@ class BackupDirectory {
 
   /// Like commit_file(), for a list or a manifest. It first commits a copy that ends with the content's checksum.
   void commit_metadata(const std::filesystem::path& temporary_path, const std::filesystem::path& relative_path) const;
+  /// The same for a list, which also gets "<name>.sha256". That proves it whole if its copy is lost.
+  void commit_list(const std::filesystem::path& temporary_path, const std::string& name) const;
+  /// Returns whether other files prove that the list has been committed.
+  bool has_had_list(const std::string& name) const;
   /// Returns nullopt if neither the file nor an intact copy of it can be read.
   std::optional<MetadataFile> find_metadata(const std::filesystem::path& relative_path) const;
 

@@ -1,6 +1,7 @@
 #include "catalogue/catalogue.hpp"
 #include "cli/backup/backup_commands.hpp"
 #include "cli/backup/backup_directory.hpp"
+#include "cli/backup/state_export.hpp"
 #include "cli/commands.hpp"
 #include "cli/transfer/fleet_client.hpp"
 #include "cli/transfer/local_file.hpp"
@@ -23,12 +24,14 @@ class BackupRestorer {
       : directory_(command.get_argument("DIRECTORY"), BackupDirectory::Access::read), client_(command, reporter_) {}
 
   int run() {
+    client_.check_server();
     // No film is listed before the revoked members are refused.
     const std::size_t revocation_count = restore_entries(BackupDirectory::revocations_name, "/v1/revocation-state");
     if (failure_count_ > 0) {
       throw Error(ErrorCode::source_damaged,
-                  fmt::format("no film is restored, because revoked members could be admitted. Make {} a list of its "
-                              "intact lines, restore, and then give the fleet a new secret or repeat the revocations",
+                  fmt::format("no film is restored, because revoked members could be admitted. Make {0} a list of its "
+                              "intact lines, write its `sha256sum` to {0}.sha256, restore, and then give the fleet a "
+                              "new secret or repeat the revocations",
                               directory_.get_path(BackupDirectory::revocations_name).string()));
     }
     restore_entries(BackupDirectory::members_name, "/v1/member-state");
@@ -45,11 +48,13 @@ class BackupRestorer {
   }
 
  private:
-  /// Reports a missing list as a failure, and returns an empty one.
+  /// Reports a list that is missing or cannot be verified as a failure, and returns what there is of it.
   JsonLines open_list(const char* name) {
     const std::optional<MetadataFile> file = directory_.find_metadata(name);
     if (!file) {
       report_failure(fmt::format("the backup has no {}", name));
+    } else if (!file->is_verified) {
+      report_failure(file->damage);
     } else if (!file->damage.empty()) {
       reporter_.print_message(file->damage);
     }
@@ -111,7 +116,7 @@ class BackupRestorer {
       if (reply.at("is_removed").get<bool>()) {
         reporter_.print_message(fmt::format("skipped {}: it has been removed since the backup", name));
       } else {
-        restore_film(record, name);
+        restore_film(record, name, reply.value("poster_digest", ""));
       }
     } catch (const FleetError&) {
       throw;
@@ -126,20 +131,25 @@ class BackupRestorer {
     reporter_.print_message(message);
   }
 
-  void restore_film(const FilmRecord& record, const std::string& name) {
+  /// `poster_digest` is the fleet's, which may have had later commands for the film.
+  void restore_film(const FilmRecord& record, const std::string& name, const std::string& poster_digest) {
     const std::string& film = record.id.value;
     BackupManifest manifest = directory_.read_manifest(film);
-    // The fleet may have had later commands for the film.
     const Json current = client_.call_api({.target = get_film_path(film)});
-    if (const auto poster = manifest.files.extract(BackupManifest::poster_key);
-        poster && current.value("poster_url", "").ends_with("?v=" + record.poster_digest) &&
-        !record.poster_digest.empty() && poster.mapped().sha256.starts_with(record.poster_digest)) {
-      if (const std::optional<fs::path> path = find_intact_file(poster.mapped())) {
+    const auto poster = manifest.files.extract(BackupManifest::poster_key);
+    // A host of release 0.4.0 names the poster only in the URL.
+    if (!record.poster_digest.empty() && (poster_digest == record.poster_digest ||
+                                          current.value("poster_url", "").ends_with("?v=" + record.poster_digest))) {
+      if (!poster || !poster.mapped().sha256.starts_with(record.poster_digest)) {
+        if (fetch_poster(client_, record).empty()) {
+          report_failure(fmt::format("the backup lacks the poster of {}", name));
+        }
+      } else if (const std::optional<fs::path> path = find_intact_file(poster.mapped())) {
         client_.call_api({"PUT", get_film_path(film) + "/poster", {}, read_file(*path)});
       }
     }
     if (manifest.files.empty() || current.value("is_released", false)) {
-      if (record.was_kept && manifest.files.empty()) {
+      if (record.was_kept && !current.value("is_released", false)) {
         throw Error(ErrorCode::not_found, "the backup has only its torrent");
       }
       reporter_.print_message(fmt::format("{} is listed, and is not kept", name));
@@ -153,8 +163,9 @@ class BackupRestorer {
     try {
       result =
           client_.upload_film(film, {.find_file = find_file, .is_backup = true, .expects_whole_film = record.was_kept});
-    } catch (const MissingFileError& error) {
-      if (record.was_kept) {
+    } catch (const Error& error) {
+      if (error.get_details().value("reason", "") != "film_released" &&
+          (record.was_kept || dynamic_cast<const MissingFileError*>(&error) == nullptr)) {
         throw;
       }
       reporter_.print_message(fmt::format("{} is listed, and is not kept: {}", name, error.what()));

@@ -39,6 +39,7 @@ class BackupWriter {
         directory_(command.get_argument("DIRECTORY"), BackupDirectory::Access::write) {}
 
   int run() {
+    client_.check_server();
     // The catalogue must not list a film that was removed before its files were copied.
     for (int pass_index = 0; pass_index < max_pass_count && is_catalogue_stale_.exchange(false); ++pass_index) {
       back_up_fleet();
@@ -49,6 +50,7 @@ class BackupWriter {
                       "missing; repeat the backup when no film is being removed",
                       max_pass_count, BackupDirectory::catalogue_name));
     }
+    failure_count_ += list_failure_count_;
     directory_.write_checksum_list();
     reporter_.print_result(fmt::format("{} films are backed up; {} copied, {} failed", film_count_.load(),
                                        format_bytes(copied_bytes_), failure_count_.load()));
@@ -59,13 +61,19 @@ class BackupWriter {
   void back_up_fleet() {
     film_count_ = 0;
     failure_count_ = 0;
-    export_failures_ = export_fleet_state(client_, directory_, std::bind_front(&BackupWriter::report_failure, this));
+    state_ = export_fleet_state(client_, directory_,
+                                {.report_failure = std::bind_front(&BackupWriter::report_failure, this),
+                                 .report_list_damage = [this](const std::string& message, bool is_loss) {
+                                   list_failure_count_ += is_loss ? 1 : 0;
+                                   reporter_.print_message(message);
+                                 }});
     const JsonLines catalogue(directory_.find_metadata(BackupDirectory::catalogue_name).value());
     reporter_.add_pending_films(catalogue.size());
     run_in_parallel(catalogue.size(), concurrent_film_count, [&](std::size_t index) {
       back_up_and_report(catalogue.read_line(index));
       reporter_.count_finished_film();
     });
+    commit_removals(directory_, state_);
   }
 
   void report_failure(const std::string& message) {
@@ -74,9 +82,12 @@ class BackupWriter {
   }
 
   void back_up_and_report(const Json& entry) {
-    // The export has reported a film without its torrent.
-    if (entry.at("record").is_null() ||
-        export_failures_.find(entry.at("film").get<std::string>()) != std::string::npos) {
+    const std::string film = entry.at("film");
+    if (entry.at("record").is_null() || state_.removals.contains(film)) {
+      if (should_verify_) {
+        BackupManifest manifest = open_manifest(film);
+        list_damaged_files(film, manifest);
+      }
       return;
     }
     const auto record = entry.at("record").get<FilmRecord>();
@@ -86,16 +97,15 @@ class BackupWriter {
       } else if (record.was_kept) {
         throw Error(ErrorCode::conflict, "no reachable host has all of it");
       } else {
-        reporter_.print_message(fmt::format(
-            "{} ({}) is not kept, so only its torrent and its whole files are backed up", record.title, record.id));
+        reporter_.print_message(fmt::format("{} ({}) is not kept, so only its torrent{} backed up", record.title, film,
+                                            record.keep == false ? " is" : " and its whole files are"));
       }
     } catch (const Error& error) {
       // One film that stays unreadable must not keep the others out of every backup.
       if (dynamic_cast<const FleetError*>(&error) != nullptr) {
         client_.check_server();
       }
-      if (error.get_code() == ErrorCode::not_found &&
-          error.what() == std::string(make_missing_film_error(record.id).what())) {
+      if (is_missing_film_error(error, record.id)) {
         is_catalogue_stale_ = true;
         reporter_.print_message(fmt::format("skipped {} ({}): it has been removed meanwhile", record.title, record.id));
       } else {
@@ -107,31 +117,50 @@ class BackupWriter {
     }
   }
 
-  /// Returns whether the backup has the film's video. Until a film has been kept, its other files count too.
-  bool back_up_film(const FilmRecord& record, const Bytes& metainfo) {
-    const std::string& film = record.id.value;
-    BackupManifest manifest;
+  BackupManifest open_manifest(const std::string& film) {
     try {
       directory_.repair_manifest(film);
-      manifest = directory_.read_manifest(film);
+      return directory_.read_manifest(film);
     } catch (const Error& error) {
       reporter_.print_message(fmt::format("{}, so its film is copied again", error.what()));
     }
+    return {};
+  }
+
+  /// Returns whether the backup has all files that the film needs.
+  bool back_up_film(const FilmRecord& record, const Bytes& metainfo) {
+    const std::string& film = record.id.value;
+    BackupManifest manifest = open_manifest(film);
     if (manifest.directory.empty()) {
       manifest.directory = BackupDirectory::make_film_directory(film, record.title);
     }
-    back_up_poster(record, manifest);
-    if (metainfo.empty() || record.keep == false) {
-      return false;
+    std::set<std::string> damaged_keys = list_damaged_files(film, manifest);
+    back_up_poster(record, manifest, damaged_keys.erase(BackupManifest::poster_key) > 0);
+    bool is_whole = record.was_kept && manifest.files.size() > manifest.files.count(BackupManifest::poster_key);
+    if (!state_.unreadable_films.contains(film) && record.keep != false) {
+      is_whole = copy_files(record, metainfo, manifest, damaged_keys);
     }
+    if (!damaged_keys.empty()) {
+      throw Error(ErrorCode::source_damaged, fmt::format("no reachable host has its damaged file {}",
+                                                         manifest.files.at(*damaged_keys.begin()).path));
+    }
+    return is_whole;
+  }
+
+  /// Copies the files that the backup lacks and those of `damaged_keys`, from which it erases them.
+  bool copy_files(const FilmRecord& record, const Bytes& metainfo, BackupManifest& manifest,
+                  std::set<std::string>& damaged_keys) {
+    const std::string& film = record.id.value;
     const Json files = client_.call_api({.target = get_film_path(film) + "/files"}).at("files");
     const fs::path video_directory = fs::path(files.at(0).at("path").get<std::string>()).parent_path();
     bool is_whole = true;
     for (const Json& listed : files) {
       const ReleaseFile file{listed.at("file_index"), listed.at("path").get<std::string>(), listed.at("size")};
       const std::string key = std::to_string(file.index);
-      bool is_backed_up = is_intact(film, manifest, key);
-      if (!is_backed_up && listed.at("is_stored").get<bool>()) {
+      if (manifest.files.contains(key) && !damaged_keys.contains(key)) {
+        continue;
+      }
+      if (listed.at("is_stored").get<bool>()) {
         const fs::path name = file.path.lexically_relative(video_directory);
         const std::string path =
             manifest.files.contains(key)
@@ -139,18 +168,47 @@ class BackupWriter {
                 : manifest.choose_path(key, name.empty() || *name.begin() == ".." ? file.path.filename() : name);
         manifest.files[key] = copy_file(film, file, TorrentPieces({metainfo}), path);
         directory_.write_manifest(film, manifest);
-        is_backed_up = true;
+        damaged_keys.erase(key);
+      } else if (!record.was_kept) {
+        is_whole = false;
+      } else if (listed.at("is_source").get<bool>() || is_sidecar_required(record, file)) {
+        reporter_.print_message(fmt::format("no reachable host has {}", file.path.string()));
+        is_whole = false;
       }
-      is_whole = is_whole && (is_backed_up || (record.was_kept && !listed.at("is_source").get<bool>()));
     }
     return is_whole;
   }
 
-  bool is_intact(const std::string& film, BackupManifest& manifest, const std::string& key) {
-    if (!manifest.files.contains(key)) {
+  /// Returns whether the kept film has had `file`, which the library lacks.
+  bool is_sidecar_required(const FilmRecord& record, const ReleaseFile& file) const {
+    if (const FileKind kind = guess_file_kind(file); kind == FileKind::font || kind == FileKind::image) {
+      return record.kept_optional_files.contains(file.index);
+    }
+    if (record.source && record.source->omitted_file_indexes.contains(file.index)) {
       return false;
     }
-    BackupFile& file = manifest.files.at(key);
+    // The library does without the subtitle files that the film's index does not use.
+    const Json source = client_.call_api({.target = get_film_path(record.id.value)}).at("source");
+    return source.is_null() || (source.at("state") != "kept" && source.at("state") != "degraded");
+  }
+
+  /// Returns the keys of the files that are missing or damaged. They lose their time, so each backup reads them again.
+  std::set<std::string> list_damaged_files(const std::string& film, BackupManifest& manifest) {
+    std::set<std::string> keys;
+    for (auto& [key, file] : manifest.files) {
+      const std::optional<std::int64_t> modified_at = verify_file(file);
+      if (!modified_at) {
+        keys.insert(key);
+      }
+      if (std::exchange(file.modified_at, modified_at.value_or(0)) != modified_at.value_or(0)) {
+        directory_.write_manifest(film, manifest);
+      }
+    }
+    return keys;
+  }
+
+  /// Returns the modification time of an intact file.
+  std::optional<std::int64_t> verify_file(const BackupFile& file) {
     const fs::path path = directory_.get_path(file.path);
     try {
       const LocalFile local(path);
@@ -158,16 +216,13 @@ class BackupWriter {
       if (local.get_size() == file.size &&
           ((!should_verify_ && modified_at == file.modified_at) ||
            local.compute_sha256(file.size, make_progress_callback("verifying", path, file.size)) == file.sha256)) {
-        if (std::exchange(file.modified_at, modified_at) != modified_at) {
-          directory_.write_manifest(film, manifest);
-        }
-        return true;
+        return modified_at;
       }
       reporter_.print_message(fmt::format("{} is damaged", path.string()));
     } catch (const std::system_error& error) {
       reporter_.print_message(error.what());
     }
-    return false;
+    return std::nullopt;
   }
 
   ProgressCallback make_progress_callback(const char* verb, const fs::path& path, std::int64_t size) {
@@ -207,15 +262,16 @@ class BackupWriter {
     return {path, file.size, sha256, query_modification_time(directory_.get_path(path))};
   }
 
-  void back_up_poster(const FilmRecord& record, BackupManifest& manifest) {
+  void back_up_poster(const FilmRecord& record, BackupManifest& manifest, bool is_damaged) {
     const std::string key = BackupManifest::poster_key;
-    if (record.poster_digest.empty() || (is_intact(record.id.value, manifest, key) &&
+    if (record.poster_digest.empty() || (manifest.files.contains(key) && !is_damaged &&
                                          manifest.files.at(key).sha256.starts_with(record.poster_digest))) {
       return;
     }
-    const Bytes image = client_.send_request({.target = get_film_path(record.id.value) + "/poster"}).body;
-    if (compute_poster_digest(image.view()) != record.poster_digest) {
-      report_failure(fmt::format("no reachable host has the poster of {} ({})", record.title, record.id));
+    const Bytes image = fetch_poster(client_, record);
+    if (image.empty()) {
+      report_failure(fmt::format("no reachable host has the poster of {} ({}); `playhead edit` replaces or resets it",
+                                 record.title, record.id));
       return;
     }
     const std::string extension = fs::path(find_image_type(image.view())).filename();
@@ -230,8 +286,9 @@ class BackupWriter {
   ProgressReporter reporter_{0};
   FleetClient client_;
   BackupDirectory directory_;
-  /// The fleet's messages about the films whose torrents it has lost.
-  std::string export_failures_;
+  ExportedState state_;
+  /// A later pass does not find the damage of a list again.
+  int list_failure_count_ = 0;
   std::atomic<std::int64_t> copied_bytes_ = 0;
   std::atomic<bool> is_catalogue_stale_ = true;
   std::atomic<int> film_count_ = 0;

@@ -1,69 +1,31 @@
 #include "cli/backup/state_export.hpp"
 
-#include <set>
-#include <sstream>
-#include <unordered_set>
+#include <ranges>
 
-#include <fcntl.h>
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/split.hpp>
 
-#include "catalogue/film_entry.hpp"
+#include "catalogue/entry_commands.hpp"
 #include "catalogue/revocations.hpp"
-#include "core/hash.hpp"
+#include "library/poster_store.hpp"
+#include "members/fields.hpp"
 #include "migration/catalogue_export.hpp"
 #include "net/url.hpp"
 
 namespace playhead {
 namespace {
 
-/// The films matter more than the members' state, which may be unreadable for as long as hosts are missing.
-constexpr Duration member_state_timeout = 20s;
+/// The films matter more than the members' state or a poster, which may be unreadable for as long as hosts are missing.
+constexpr Duration secondary_data_timeout = 20s;
 
-using EntryHandler = std::function<void(const Json&)>;
-
-/// One list of a backup, while it is written to a temporary file.
-class ListExport {
- public:
-  ListExport(const BackupDirectory& directory, const char* name) : directory_(directory), name_(name) {}
-
-  void write_entry(const Json& entry) const { write_all(file_.get(), dump_json(entry) + "\n"); }
-  void commit() const { directory_.commit_metadata(path_, name_); }
-
-  /// Calls `on_entry` with each intact entry of the list that this one replaces.
-  void read_previous_entries(const EntryHandler& on_entry, const FailureReporter& report_failure) const {
-    const std::optional<MetadataFile> file = directory_.find_metadata(name_);
-    if (!file) {
-      return;
-    }
-    if (!file->damage.empty()) {
-      report_failure(file->damage);
-    }
-    const JsonLines previous(*file);
-    for (std::size_t index = 0; index < previous.size(); ++index) {
-      try {
-        on_entry(previous.read_line(index));
-      } catch (const std::exception& exception) {
-        if (dynamic_cast<const Json::exception*>(&exception) == nullptr &&
-            Error::from_exception(exception).get_code() != ErrorCode::source_damaged) {
-          throw;
-        }
-        report_failure(fmt::format("line {} of the previous {} was damaged, and is dropped", index + 1, name_));
-      }
-    }
-  }
-
- private:
-  const BackupDirectory& directory_;
-  const char* name_;
-  std::filesystem::path path_ = directory_.make_temporary_path();
-  /// It may hold passkeys and members' names.
-  FileDescriptor file_ = open_file(path_, O_WRONLY | O_CREAT, 0600);
-};
-
-/// Returns the fleet's messages about the entries that it has left out. `target` has a query.
+/// Reads the pages from `after`, which it advances. Returns the fleet's messages about the entries that it has left
+/// out. `target` has a query.
 std::vector<std::string> fetch_entries(const FleetClient& client, const std::string& target,
-                                       const EntryHandler& on_entry, Duration timeout = Duration::max()) {
+                                       std::optional<std::string>& after,
+                                       const std::function<void(const Json&)>& on_entry,
+                                       Duration timeout = Duration::max()) {
   std::vector<std::string> failures;
-  for (std::optional<std::string> after = ""; after;) {
+  while (after) {
     const Json page = client.call_api(
         {.target = after->empty() ? target : fmt::format("{}&after={}", target, encode_url_component(*after))},
         timeout);
@@ -81,97 +43,143 @@ std::vector<std::string> fetch_entries(const FleetClient& client, const std::str
                           description));
 }
 
-void export_revocations(const FleetClient& client, const ListExport& output, const FailureReporter& report_failure) {
-  std::set<std::string> keys;
-  fetch_entries(client, "/v1/revocation-state?", [&](const Json& entry) {
-    keys.insert(entry.at("key").get<std::string>());
-    output.write_entry(entry);
-  });
+void export_revocations(const FleetClient& client, ListExport& output) {
+  const auto join = [](const Json& current, const Json& previous) {
+    return previous.get<Revocation>().revoked_at_s > current.get<Revocation>().revoked_at_s ? previous : current;
+  };
+  std::optional<std::string> after = "";
+  fetch_entries(client, "/v1/revocation-state?", after,
+                [&](const Json& entry) { output.write_joined_entry(entry, join); });
   const std::string first_live_key = Revocation::make_viewing_key(std::llround(get_unix_time_s()), "");
-  const auto keep_missing = [&](const Json& entry) {
+  output.write_remaining_entries([&](const Json& entry) {
     const std::string key = entry.at("key");
-    if (keys.contains(key) || key < first_live_key) {
-      return;
-    }
     if (key.starts_with(Revocation::make_member_key(""))) {
       refuse_fleet(fmt::format("a revocation of the member {}", dump_json(entry.at("member"))));
     }
-    output.write_entry(entry);
-  };
-  output.read_previous_entries(keep_missing, report_failure);
+    return key >= first_live_key;
+  });
 }
 
-void export_members(const FleetClient& client, const ListExport& output, const FailureReporter& report_failure) {
-  std::unordered_set<std::uint64_t> name_checksums;
-  // Each line of `fields` begins with its name and a tab. The fleet's come first.
-  const auto write_new_fields = [&](const Json& entry) {
-    std::istringstream lines(entry.at("fields").get<std::string>());
-    std::string fields;
-    for (std::string line; std::getline(lines, line);) {
-      if (name_checksums.insert(compute_checksum(line.substr(0, line.find('\t')))).second) {
-        fields.append(line).push_back('\n');
-      }
-    }
-    if (!fields.empty()) {
-      output.write_entry({{"key", entry.at("key")}, {"fields", fields}});
-    }
-  };
+Fields decode_shard(const Json& entry) { return decode_fields(entry.at("fields").get_ref<const std::string&>()); }
+
+Json join_shards(const Json& current, const Json& previous) {
+  Fields fields = decode_shard(current);
+  join_maps(fields, decode_shard(previous));
+  return {{"key", current.at("key")}, {"fields", encode_fields(fields)}};
+}
+
+void export_members(const FleetClient& client, ListExport& output, const ExportReporters& reporters) {
+  const auto write_shard = [&](const Json& entry) { output.write_joined_entry(entry, join_shards); };
+  std::optional<std::string> after = "";
   try {
-    fetch_entries(client, "/v1/member-state?", write_new_fields, member_state_timeout);
+    fetch_entries(client, "/v1/member-state?", after, write_shard, secondary_data_timeout);
   } catch (const FleetError& error) {
     client.check_server();
-    report_failure(fmt::format("the members' state is not current in the backup: {}", error.what()));
+    reporters.report_failure(fmt::format("the members' state is not current in the backup: {}", error.what()));
   }
-  output.read_previous_entries(write_new_fields, report_failure);
+  output.write_remaining_entries([](const Json& entry) { return !decode_shard(entry).empty(); });
 }
 
-std::string export_catalogue(const FleetClient& client, const ListExport& output,
-                             const FailureReporter& report_failure) {
-  std::set<std::string> films;
+/// Returns whether the exported film is listed and not released.
+bool is_retained(const Json& entry) { return !entry.at("record").is_null() && entry.at("record").at("keep") != false; }
+
+ExportedState export_catalogue(const FleetClient& client, ListExport& output, const ExportReporters& reporters) {
+  ExportedState state;
   std::set<std::string> abandoned_films;
-  const auto write_film = [&](const Json& entry) {
-    if (entry.at("record").is_null() && is_abandoned_upload(entry.at("entry").get<FilmEntry>())) {
-      abandoned_films.insert(entry.at("film").get<std::string>());
-    } else {
-      films.insert(entry.at("film").get<std::string>());
-      output.write_entry(entry);
-    }
-  };
-  std::string failures;
-  for (const std::string& failure : fetch_entries(client, "/v1/catalogue?skip_failures=true", write_film)) {
-    report_failure(failure);
-    failures += failure;
-  }
-  const auto check_film = [&](const Json& entry) {
-    const std::string film = entry.at("film");
-    if (films.contains(film) || entry.at("record").is_null()) {
+  const auto write_film = [&](const Json& current) {
+    const std::string film = current.at("film");
+    if (current.at("record").is_null() && is_abandoned_upload(current.at("entry").get<FilmEntry>())) {
+      abandoned_films.insert(film);
       return;
     }
-    if (failures.find(film) != std::string::npos) {
-      // The fleet has lost the film's torrent, which this entry has.
-      output.write_entry(entry);
-    } else if (!abandoned_films.contains(film) || entry.at("record").value("was_kept", false)) {
+    Json entry = current;
+    output.take_previous_entries(film, [&](const Json& previous) {
+      entry = previous == current ? current : join_exported_films(current, previous);
+      if (entry.at("record").is_null() && !previous.at("record").is_null()) {
+        state.removals[film] = std::exchange(entry, previous);
+      }
+    });
+    if (current.at("metainfo_base64").get_ref<const std::string&>().empty() && !entry.at("record").is_null()) {
+      state.unreadable_films.insert(film);
+    }
+    if (is_retained(current) && !is_retained(entry)) {
+      reporters.report_failure(
+          fmt::format("film {} is not backed up, because the fleet has lost its removal or release; run `playhead "
+                      "restore` to apply that, or `playhead keep` to overrule it",
+                      film));
+    }
+    output.write_entry(entry);
+  };
+  // Each failure names the film whose torrent is lost.
+  std::set<std::string> failure_words;
+  std::optional<std::string> after = "";
+  for (const std::string& failure : fetch_entries(client, "/v1/catalogue?skip_failures=true", after, write_film)) {
+    reporters.report_failure(failure);
+    std::set<std::string> words;
+    failure_words.merge(boost::split(words, failure, boost::is_any_of(" ,:;")));
+  }
+  output.write_remaining_entries([&](const Json& entry) {
+    const std::string film = entry.at("film");
+    if (entry.at("record").is_null()) {
+      return true;
+    }
+    if (failure_words.contains(film)) {
+      state.unreadable_films.insert(film);
+      return true;
+    }
+    if (!abandoned_films.contains(film) || entry.at("record").value("was_kept", false)) {
       refuse_fleet("the film " + film);
     }
-  };
-  output.read_previous_entries(check_film, report_failure);
-  return failures;
+    return false;
+  });
+  return state;
 }
 
 }  // namespace
 
-std::string export_fleet_state(const FleetClient& client, const BackupDirectory& directory,
-                               const FailureReporter& report_failure) {
-  const ListExport revocations(directory, BackupDirectory::revocations_name);
-  const ListExport members(directory, BackupDirectory::members_name);
-  const ListExport catalogue(directory, BackupDirectory::catalogue_name);
-  export_revocations(client, revocations, report_failure);
-  std::string failures = export_catalogue(client, catalogue, report_failure);
-  export_members(client, members, report_failure);
+ExportedState export_fleet_state(const FleetClient& client, const BackupDirectory& directory,
+                                 const ExportReporters& reporters) {
+  ListExport revocations(directory, BackupDirectory::revocations_name, "key", reporters.report_list_damage);
+  ListExport members(directory, BackupDirectory::members_name, "key", reporters.report_list_damage);
+  ListExport catalogue(directory, BackupDirectory::catalogue_name, "film", reporters.report_list_damage);
+  export_revocations(client, revocations);
+  ExportedState state = export_catalogue(client, catalogue, reporters);
+  export_members(client, members, reporters);
   revocations.commit();
   members.commit();
   catalogue.commit();
-  return failures;
+  return state;
+}
+
+void commit_removals(const BackupDirectory& directory, const ExportedState& state) {
+  if (state.removals.empty()) {
+    return;
+  }
+  ListExport catalogue(directory, BackupDirectory::catalogue_name, "film",
+                       [](const std::string& message, bool) { throw std::runtime_error(message); });
+  for (const Json& removal : std::views::values(state.removals)) {
+    catalogue.write_joined_entry(removal, [](const Json& current, const Json&) { return current; });
+  }
+  catalogue.write_remaining_entries([](const Json&) { return true; });
+  catalogue.commit();
+}
+
+bool is_missing_film_error(const Error& error, const FilmId& film) {
+  return error.get_code() == ErrorCode::not_found && error.what() == std::string(make_missing_film_error(film).what());
+}
+
+Bytes fetch_poster(const FleetClient& client, const FilmRecord& record) {
+  try {
+    const Bytes image =
+        client.send_request({.target = get_film_path(record.id.value) + "/poster"}, secondary_data_timeout).body;
+    return compute_poster_digest(image.view()) == record.poster_digest ? image : Bytes();
+  } catch (const Error& error) {
+    if (is_missing_film_error(error, record.id)) {
+      throw;
+    }
+    client.check_server();
+  }
+  return {};
 }
 
 }  // namespace playhead

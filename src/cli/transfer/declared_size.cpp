@@ -38,9 +38,31 @@ std::uint64_t parse_element_size(std::string_view header) {
   return 0;
 }
 
+/// Returns the size of an MPEG-TS file in whole packets, or 0 for another file. Blu-ray prefixes 4 bytes to each.
+std::int64_t round_up_to_packets(const LocalFile& file) {
+  constexpr std::int64_t transport_packet_size = 188;
+  constexpr std::int64_t checked_packet_count = 8;
+  for (const std::int64_t packet_size : {transport_packet_size, transport_packet_size + 4}) {
+    std::string packets;
+    file.read_range(0, std::min(file.get_size(), checked_packet_count * packet_size), packets);
+    std::int64_t sync_byte_count = 0;
+    for (std::int64_t offset = packet_size - transport_packet_size; offset < std::ssize(packets);
+         offset += packet_size) {
+      sync_byte_count += packets[offset] == 0x47 ? 1 : 0;
+    }
+    if (sync_byte_count == checked_packet_count) {
+      return (file.get_size() + packet_size - 1) / packet_size * packet_size;
+    }
+  }
+  return 0;
+}
+
 }  // namespace
 
 std::int64_t read_declared_size(const LocalFile& file) {
+  if (const std::int64_t size = round_up_to_packets(file); size > 0) {
+    return size;
+  }
   std::int64_t offset = 0;
   for (int count = 0; count < maximum_element_count && offset + header_size <= file.get_size(); ++count) {
     std::string header;

@@ -1,6 +1,7 @@
 #include "cli/transfer/file_importer.hpp"
 
 #include <condition_variable>
+#include <deque>
 #include <ranges>
 
 #include "cli/commands.hpp"
@@ -9,8 +10,10 @@
 #include "cli/transfer/fleet_client.hpp"
 #include "cli/transfer/local_file.hpp"
 #include "cli/transfer/parallel.hpp"
+#include "cli/transfer/shared_pieces.hpp"
 #include "core/base64.hpp"
 #include "core/scope_exit.hpp"
+#include "import/incomplete_file.hpp"
 #include "import/nfo_reader.hpp"
 #include "swarm/upload_torrent.hpp"
 
@@ -41,6 +44,20 @@ void require_unchanged(const LocalFile& file) {
   }
 }
 
+bool is_media_file(const fs::path& path) {
+  const FileKind kind = guess_file_kind({.path = path});
+  // A video that is given by its name may have any extension.
+  return kind == FileKind::video || kind == FileKind::audio || kind == FileKind::unknown;
+}
+
+void require_complete(const std::string& path, const LocalFile& file, const LocalFile::PieceHashes& hashes) {
+  if (const std::int64_t size = is_media_file(path) ? read_declared_size(file) : 0; size > file.get_size()) {
+    throw make_incomplete_file_error(path,
+                                     fmt::format("it has {} bytes, and its header declares {}", file.get_size(), size));
+  }
+  require_no_zero_run(path, hashes.zero_run_offset);
+}
+
 class FileImporter {
  public:
   FileImporter(const ApiCommand& command, ScannedFiles scanned)
@@ -50,6 +67,7 @@ class FileImporter {
         plan_(plan_upload(scanned_.files, scanned_.selections)),
         reporter_(plan_.films.size()),
         client_(command, reporter_) {
+    client_.check_server();
     for (const ReleaseFile& file : scanned_.files) {
       files_by_size_.emplace(file.size, file.path);
     }
@@ -131,17 +149,16 @@ class FileImporter {
       hashing_lock.lock();
     }
     const LocalFile video(get_video(film).path);
-    const HashedFile hashed{film.files.front().path, video.get_size(),
-                            video.hash_pieces(make_progress_callback("hashing", get_video(film)))};
+    const LocalFile::PieceHashes hashes = video.hash_pieces(make_progress_callback("hashing", get_video(film)));
     require_unchanged(video);
     if (is_large) {
       sending_lock.lock();
       hashing_lock.unlock();
     }
-    const std::string digest = compute_upload_digest(hashed);
+    const std::string digest = compute_upload_digest({"", video.get_size(), hashes.hashes});
     const Subscription lock = lock_digest(digest);
     const Json matches =
-        client_.call_api({.target = fmt::format("/v1/uploads/matches?digest={}&size={}", digest, hashed.size)});
+        client_.call_api({.target = fmt::format("/v1/uploads/matches?digest={}&size={}", digest, video.get_size())});
     std::vector<std::string> failures;
     for (const std::string film_id : matches.at("film_ids")) {
       if (std::optional<ImportedFilm> imported = complete_torrent_film(film, video, film_id, failures)) {
@@ -150,7 +167,9 @@ class FileImporter {
     }
     std::ranges::for_each(failures, std::bind_front(&ProgressReporter::print_message, &reporter_));
     const Json& known_id = matches.at("uploaded_film_id");
-    return known_id.is_null() ? create_film(film, video, hashed) : complete_film(film, known_id);
+    // The digest identifies only the first file.
+    return known_id.is_null() || film.files.size() > 1 ? create_film(film, video, hashes)
+                                                       : complete_film(film, known_id);
   }
 
   /// Makes copies of one video take turns, so that the second finds the first.
@@ -169,7 +188,8 @@ class FileImporter {
   std::optional<ImportedFilm> complete_torrent_film(const PlannedFilm& film, const LocalFile& video,
                                                     const std::string& film_id, std::vector<std::string>& failures) {
     try {
-      const TorrentPieces pieces({client_.send_request({.target = get_film_path(film_id) + "/torrent"}).body});
+      const TorrentDescription torrent{client_.send_request({.target = get_film_path(film_id) + "/torrent"}).body};
+      const TorrentPieces pieces(torrent);
       const Json files = fetch_files(film_id);
       const Json& file = files.at(0);
       const int file_index = file.at("file_index");
@@ -177,6 +197,13 @@ class FileImporter {
           video.compare_pieces(pieces, file_index, make_progress_callback("comparing", get_video(film)));
       if (has_mismatch || (matching_bytes.empty() && !file.at("is_stored").get<bool>())) {
         return std::nullopt;
+      }
+      // An upload takes a release back before the host compares anything.
+      if (!file.at("is_stored").get<bool>() &&
+          client_.call_api({.target = get_film_path(film_id)}).value("is_released", false)) {
+        require_shared_pieces(torrent, {file_index, 0, video.get_size()}, [&](const ReleaseFile& needed) {
+          return needed.index == file_index ? get_video(film).path : find_local_file(film, needed, true);
+        });
       }
       // The pieces that the video shares with other files can only be compared with the library's bytes.
       const auto equals_library = [&](ByteRange range) { return is_stored_equally(film_id, file_index, video, range); };
@@ -226,30 +253,40 @@ class FileImporter {
                is_stored_equally(film_id, file.at("file_index"), LocalFile(local.path), range);
       };
       if (std::ranges::none_of(files, is_equal)) {
-        report_skipped_file(
-            local.path, fmt::format("film {} has been added without it; remove that film and add it again", film_id),
-            EXIT_SUCCESS);
+        report_omitted_file(planned, film_id);
       }
     }
     return {film_id, result.title, result.sent_bytes > 0 ? Outcome::completed : Outcome::present};
   }
 
-  ImportedFilm create_film(const PlannedFilm& film, const LocalFile& video, const HashedFile& hashed_video) {
-    if (const std::int64_t size = read_declared_size(video); size > video.get_size() && !allows_incomplete_) {
-      throw Error(ErrorCode::source_damaged,
-                  fmt::format("it is incomplete: it has {} bytes, and its header declares {}", video.get_size(), size),
-                  {{"reason", "incomplete_file"}});
-    }
+  void report_omitted_file(const PlannedFile& planned, const std::string& film_id) {
+    report_skipped_file(scanned_.files.at(planned.index).path,
+                        fmt::format("film {} has been added without it; remove that film and add it again", film_id),
+                        EXIT_SUCCESS);
+  }
+
+  ImportedFilm create_film(const PlannedFilm& film, const LocalFile& video,
+                           const LocalFile::PieceHashes& video_hashes) {
     Json body{{"name", film.name}, {"nfo_files", Json::array()}, {"allow_incomplete", allows_incomplete_}};
+    std::int64_t total_size = 0;
+    // The video stays open, so that its size is the one that has been hashed.
+    std::deque<LocalFile> other_files;
     for (const PlannedFile& planned : film.files) {
       const ReleaseFile& file = scanned_.files.at(planned.index);
-      const LocalFile local(file.path);
       const bool is_video = &planned == &film.files.front();
+      const LocalFile& local = is_video ? video : other_files.emplace_back(file.path);
+      const auto hashes = is_video ? video_hashes : local.hash_pieces(make_progress_callback("hashing", file));
+      require_unchanged(local);
+      if (!allows_incomplete_) {
+        require_complete(planned.path, local, hashes);
+      }
       body["files"].push_back(
-          {{"path", planned.path},
-           {"size", local.get_size()},
-           {"piece_hashes", encode_base64(is_video ? hashed_video.piece_hashes
-                                                   : local.hash_pieces(make_progress_callback("hashing", file)))}});
+          {{"path", planned.path}, {"size", local.get_size()}, {"piece_hashes", encode_base64(hashes.hashes)}});
+      total_size += local.get_size();
+      if (!is_video && !is_media_file(planned.path)) {
+        // A release can have hundreds of fonts and subtitle files.
+        other_files.pop_back();
+      }
     }
     for (const int index : film.nfo_indexes) {
       const LocalFile local(scanned_.files.at(index).path);
@@ -263,29 +300,41 @@ class FileImporter {
     for (const std::string warning : created.at("warnings")) {
       reporter_.print_message(warning);
     }
+    const bool is_new = created.at("is_new");
+    UploadResult result;
     try {
-      const UploadResult result = upload_film(film, film_id);
-      if (video.has_grown()) {
-        throw Error(ErrorCode::conflict, "it is being written to");
-      }
-      return {film_id, result.title, created.at("is_new").get<bool>() ? Outcome::added : Outcome::completed};
+      result = upload_film(film, film_id);
     } catch (const FleetError&) {
       throw;
     } catch (const std::runtime_error&) {
-      // The film does not fit, or its files cannot be read or have changed, so no later upload would complete it.
-      if (created.at("is_new").get<bool>()) {
-        remove_film(film_id);
+      // The film does not fit, or its files cannot be read or have changed. It stays if another command has kept it.
+      if (is_new) {
+        send_deletion(get_film_path(film_id) + "/upload");
       }
       require_unchanged(video);
       throw;
     }
+    if (video.has_grown() || std::ranges::any_of(other_files, &LocalFile::has_grown)) {
+      // If another command has sent a part of the truncated film, it may have confirmed that.
+      if (is_new && result.sent_bytes >= total_size) {
+        send_deletion(get_film_path(film_id));
+        throw Error(ErrorCode::conflict, "it is being written to");
+      }
+      throw Error(ErrorCode::conflict, fmt::format("it is being written to; film {} has only its start", film_id));
+    }
+    for (const std::size_t index : created.value("omitted_files", std::vector<std::size_t>())) {
+      report_omitted_file(film.files.at(index), film_id);
+    }
+    const Outcome repeated_outcome = result.sent_bytes > 0 ? Outcome::completed : Outcome::present;
+    return {film_id, result.title, is_new ? Outcome::added : repeated_outcome};
   }
 
-  void remove_film(const std::string& film_id) const {
+  void send_deletion(const std::string& path) const {
     try {
-      client_.call_api({"DELETE", get_film_path(film_id)});
+      client_.call_api({"DELETE", path});
     } catch (const Error& error) {
-      if (error.get_code() != ErrorCode::not_found) {
+      // A host of release 0.4.0 cannot abandon an upload, which then stays unfinished.
+      if (error.get_code() != ErrorCode::not_found && error.get_code() != ErrorCode::method_not_allowed) {
         throw;
       }
     }

@@ -12,6 +12,9 @@ namespace {
 constexpr double default_timeout_s = 300;
 /// A part takes this long on a link of 1 Mbit/s that all transfers share.
 constexpr Duration maximum_transfer_timeout = 10min;
+/// It is short enough to notice a host that hangs.
+constexpr Duration initial_transfer_timeout = 60s;
+constexpr Duration minimum_request_timeout = 5s;
 constexpr Duration probe_timeout = 3s;
 constexpr Duration minimum_poll_interval = 20ms;
 constexpr Duration maximum_poll_interval = 1s;
@@ -50,7 +53,11 @@ class FleetClient::Upload {
   Upload(FleetClient& client, const std::string& film, const UploadSource& source)
       : client_(client),
         source_(source),
-        request_{"POST", fmt::format("{}/upload?own_file_only={}", get_film_path(film), source.is_backup)} {}
+        request_{"POST", fmt::format("{}/upload?own_file_only={}", get_film_path(film), source.is_backup)} {
+    if (source.is_backup) {
+      request_.target += "&preserve_release=true";
+    }
+  }
 
   UploadResult run() {
     for (std::optional<TimePoint> refusal_time;; wait_before_polling(progress_time_)) {
@@ -78,7 +85,7 @@ class FleetClient::Upload {
  private:
   /// Returns whether the film is kept.
   bool run_round() {
-    const Json state = client_.command_.call_api(request_);
+    const Json state = client_.command_.call_api(request_, client_.limit_timeout(ApiCommand::default_timeout));
     title_ = state.at("title");
     if (state.at("is_kept").get<bool>()) {
       return true;
@@ -91,16 +98,12 @@ class FleetClient::Upload {
     } else if (!missing_path_.empty() &&
                (!source_.expects_whole_film ||
                 get_time() > progress_time_.load() + std::min(client_.timeout_, missing_file_timeout))) {
-      throw make_missing_file_error();
+      throw MissingFileError(missing_path_);
     } else if (get_time() > progress_time_.load() + client_.timeout_) {
       throw FleetError(ErrorCode::timeout,
                        fmt::format("{} is not kept yet: {}", title_, reason.empty() ? "it is not indexed" : reason));
     }
     return false;
-  }
-
-  MissingFileError make_missing_file_error() const {
-    return MissingFileError(fmt::format("its file {} is needed, and is missing or differs", missing_path_));
   }
 
   /// Returns the parts whose files exist.
@@ -128,7 +131,7 @@ class FleetClient::Upload {
       }
       missing_path_ = files.at(missing->file_index).path;
       if (part.is_video || (!part.is_optional && !source_.is_backup)) {
-        throw make_missing_file_error();
+        throw MissingFileError(missing_path_);
       }
       return true;
     });
@@ -142,12 +145,15 @@ class FleetClient::Upload {
     run_in_parallel(parts.size(), transfer_count, [&](std::size_t index) {
       client_.transfers_.acquire();
       const ScopeExit on_exit([this] { client_.transfers_.release(); });
+      if (client_.is_server_hung_) {
+        throw FleetError(ErrorCode::timeout, client_.command_.get_server_url() + " does not answer");
+      }
       HttpRequest request{"PUT", parts[index].url, {{"Content-Type", "application/octet-stream"}}};
       request.body.reserve(parts[index].get_size());
       for (const FileExtent& extent : parts[index].extents) {
         LocalFile(paths_.at(extent.file_index).value()).read_range(extent.offset, extent.size, request.body);
       }
-      client_.send_part(std::move(request), server_url);
+      client_.send_part(std::move(request), server_url, progress_time_.load() + client_.timeout_);
       progress_time_ = get_time();
       client_.reporter_.report_progress("sending " + title_, (sent_bytes_ += parts[index].get_size()) - earlier_bytes,
                                         total_size);
@@ -178,11 +184,38 @@ FleetClient::FleetClient(const ApiCommand& command, ProgressReporter& reporter)
     : command_(command),
       reporter_(reporter),
       timeout_(from_seconds(command.has_argument("--timeout") ? command.get_argument<double>("--timeout")
-                                                              : default_timeout_s)) {
-  check_server();
+                                                              : default_timeout_s)),
+      transfer_timeout_(limit_timeout(initial_transfer_timeout)) {}
+
+void FleetClient::check_server() const {
+  command_.call_api({.target = "/v1/uploads/matches"}, limit_timeout(ApiCommand::default_timeout));
 }
 
-void FleetClient::check_server() const { command_.call_api({.target = "/v1/uploads/matches"}); }
+Duration FleetClient::limit_timeout(Duration timeout) const {
+  return std::min(timeout, std::max(timeout_, minimum_request_timeout));
+}
+
+void FleetClient::handle_transfer_timeout(Duration timeout, TimePoint deadline) const {
+  for (bool is_first_probe = true;; is_first_probe = false) {
+    try {
+      command_.send_request({.target = "/healthz"}, probe_timeout);
+    } catch (const Error& error) {
+      if (error.get_code() == ErrorCode::timeout) {
+        if (get_time() > deadline) {
+          is_server_hung_ = true;
+          throw FleetError(ErrorCode::timeout, error.what());
+        }
+        continue;
+      }
+    }
+    is_server_hung_ = false;
+    if (is_first_probe) {
+      // The host answers, so the link is slow.
+      transfer_timeout_ = limit_timeout(std::min(2 * timeout, maximum_transfer_timeout));
+    }
+    return;
+  }
+}
 
 void FleetClient::tolerate_error(const Error& error, TimePoint deadline) const {
   const ErrorCode code = error.get_code();
@@ -205,10 +238,11 @@ HttpResponse FleetClient::send_request(const HttpRequest& request, Duration maxi
     try {
       return command_.send_request(request, transfer_timeout_);
     } catch (const Error& error) {
+      const TimePoint deadline = start_time + std::min(timeout_, maximum_timeout);
       if (error.get_code() == ErrorCode::timeout) {
-        transfer_timeout_ = std::min(2 * transfer_timeout_.load(), maximum_transfer_timeout);
+        handle_transfer_timeout(transfer_timeout_, deadline);
       }
-      tolerate_error(error, start_time + std::min(timeout_, maximum_timeout));
+      tolerate_error(error, deadline);
     }
   }
 }
@@ -249,13 +283,13 @@ std::string FleetClient::choose_server(const Json& state) {
   return server_reachability_.at(owner_url) ? owner_url : server_url;
 }
 
-void FleetClient::send_part(HttpRequest request, const std::string& server_url) {
+void FleetClient::send_part(HttpRequest request, const std::string& server_url, TimePoint deadline) {
   const Duration timeout = transfer_timeout_;
   try {
     ApiCommand::send_request(std::move(request), timeout, server_url);
   } catch (const Error& error) {
     if (error.get_code() == ErrorCode::timeout) {
-      transfer_timeout_ = std::min(2 * timeout, maximum_transfer_timeout);
+      handle_transfer_timeout(timeout, deadline);
     }
     const std::scoped_lock lock(servers_mutex_);
     server_reachability_.erase(server_url);

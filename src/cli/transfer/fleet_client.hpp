@@ -19,7 +19,8 @@ class FleetError : public Error {
 /// A local file that the library needs is missing.
 class MissingFileError : public Error {
  public:
-  explicit MissingFileError(const std::string& message) : Error(ErrorCode::not_found, message) {}
+  explicit MissingFileError(const std::string& path)
+      : Error(ErrorCode::not_found, fmt::format("its file {} is needed, and is missing or differs", path)) {}
 };
 
 /// Where FleetClient::upload_film() finds the files of a film's torrent.
@@ -27,7 +28,7 @@ struct UploadSource {
   /// Returns nullopt if there is no such file. It is called once for each file that is needed, and only for those.
   std::function<std::optional<std::filesystem::path>(const ReleaseFile&)> find_file;
   /// The files have been verified by other means. See PartScope::own_file. The video is then sent even if a subtitle
-  /// file is missing.
+  /// file is missing, and a release of the film is not taken back.
   bool is_backup = false;
   /// If false, MissingFileError follows as soon as the other files are sent, without a wait for the film's swarm.
   bool expects_whole_film = true;
@@ -49,11 +50,13 @@ class FleetClient {
   /// Adds the option --timeout.
   static void add_options(CLI::App& command);
 
-  /// Calls check_server().
   FleetClient(const ApiCommand& command, ProgressReporter& reporter);
 
   /// Throws at once if the server does not answer or refuses the token.
   void check_server() const;
+
+  /// The value of --timeout.
+  Duration get_timeout() const { return timeout_; }
 
   /// Both repeat the request after a retryable error. They throw FleetError, or the Error with which the host refuses.
   HttpResponse send_request(const HttpRequest& request, Duration maximum_timeout = Duration::max()) const;
@@ -72,7 +75,11 @@ class FleetClient {
   void tolerate_error(const Error& error, TimePoint deadline) const;
   /// Returns the URL of the film's owner if that answers, which spares another host the forwarding of every byte.
   std::string choose_server(const Json& state);
-  void send_part(HttpRequest request, const std::string& server_url);
+  void send_part(HttpRequest request, const std::string& server_url, TimePoint deadline);
+  /// No single request outlasts --timeout.
+  Duration limit_timeout(Duration timeout) const;
+  /// Tells a slow link from a host that hangs, and waits for the latter. Throws FleetError after `deadline`.
+  void handle_transfer_timeout(Duration timeout, TimePoint deadline) const;
 
   const ApiCommand& command_;
   ProgressReporter& reporter_;
@@ -80,8 +87,10 @@ class FleetClient {
   std::counting_semaphore<transfer_count> transfers_{transfer_count};
   /// Once one film has not fitted, the others wait less for space.
   std::atomic<bool> is_library_full_ = false;
-  /// It is short enough to notice a host that hangs, and grows on a slow link.
-  mutable std::atomic<Duration> transfer_timeout_{60s};
+  /// It grows on a slow link.
+  mutable std::atomic<Duration> transfer_timeout_;
+  /// Parts that wait for their turn then fail at once.
+  mutable std::atomic<bool> is_server_hung_ = false;
   std::mutex servers_mutex_;
   std::map<std::string, bool> server_reachability_;
   mutable std::atomic<TimePoint> retry_message_time_ = TimePoint();

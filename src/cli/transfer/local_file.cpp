@@ -7,6 +7,7 @@
 #include "cli/transfer/parallel.hpp"
 #include "core/hash.hpp"
 #include "core/log.hpp"
+#include "import/incomplete_file.hpp"
 #include "store/checksummed_file.hpp"
 #include "swarm/upload_torrent.hpp"
 
@@ -76,32 +77,41 @@ std::string_view LocalFile::read_into_buffer(std::int64_t offset, std::int64_t s
   return buffer;
 }
 
-std::string LocalFile::hash_pieces(const ProgressCallback& on_progress) const {
+LocalFile::PieceHashes LocalFile::hash_pieces(const ProgressCallback& on_progress) const {
   const fs::path cache_directory = size_ < minimum_cached_size ? fs::path() : find_cache_directory();
   const fs::path cache_path = cache_directory / identity_;
+  // The content is the offset of the zero run or -1, a line feed, and the hashes.
+  const std::string cache_key = "2 " + version_;
   try {
-    if (const auto cached = cache_directory.empty() ? std::nullopt : read_checksummed_file(cache_path, version_)) {
-      return std::string(cached->bytes.view());
+    if (const auto cached = cache_directory.empty() ? std::nullopt : read_checksummed_file(cache_path, cache_key)) {
+      const std::string_view content = cached->bytes.view();
+      const std::int64_t offset = std::stoll(std::string(content.substr(0, content.find('\n'))));
+      return {std::string(content.substr(content.find('\n') + 1)), offset < 0 ? std::nullopt : std::optional(offset)};
     }
   } catch (const std::runtime_error& error) {
     log_debug("piece_hashes_not_cached", {{"reason", error.what()}});
   }
   const std::size_t piece_count = (size_ + upload_piece_size - 1) / upload_piece_size;
   std::string hashes(piece_count * piece_hash_size, 0);
+  std::vector<ZeroMargins> margins(piece_count);
   run_in_parallel(piece_count, get_hashing_thread_count(), [&](std::size_t index) {
     const std::int64_t offset = static_cast<std::int64_t>(index) * upload_piece_size;
     const std::string_view piece = read_into_buffer(offset, std::min(upload_piece_size, size_ - offset));
     hash_upload_piece(piece).copy(&hashes[index * piece_hash_size], piece_hash_size);
+    margins[index] = measure_zero_margins(piece);
     on_progress(offset);
   });
+  const std::optional<std::int64_t> zero_run_offset = find_zero_run(margins);
   try {
     if (!cache_directory.empty() && !has_recent_change_ && !has_changed()) {
-      write_checksummed_file(get_system_disk(), cache_directory, cache_path, attach_checksum(version_, Bytes(hashes)));
+      write_checksummed_file(
+          get_system_disk(), cache_directory, cache_path,
+          attach_checksum(cache_key, Bytes(fmt::format("{}\n{}", zero_run_offset.value_or(-1), hashes))));
     }
   } catch (const std::runtime_error& error) {
     log_debug("piece_hashes_not_cached", {{"reason", error.what()}});
   }
-  return hashes;
+  return {hashes, zero_run_offset};
 }
 
 std::string LocalFile::compute_sha256(std::int64_t size, const ProgressCallback& on_progress) const {

@@ -27,9 +27,15 @@ class LocalFile {
   bool has_changed() const { return query_version() != version_; }
   bool has_grown() const { return query_status().st_size > size_; }
 
-  /// Returns HashedFile::piece_hashes. Those of a large file are cached below $XDG_CACHE_HOME until its status changes,
-  /// so that a repeated import does not read it again.
-  std::string hash_pieces(const ProgressCallback& on_progress) const;
+  struct PieceHashes {
+    /// See HashedFile::piece_hashes.
+    std::string hashes;
+    /// Where the first run of `upload_piece_size` zeros begins, at any alignment.
+    std::optional<std::int64_t> zero_run_offset;
+  };
+  /// The result for a large file is cached below $XDG_CACHE_HOME until its status changes, so that a repeated import
+  /// does not read it again.
+  PieceHashes hash_pieces(const ProgressCallback& on_progress) const;
   /// Returns that of the first `size` bytes, in hexadecimal.
   std::string compute_sha256(std::int64_t size, const ProgressCallback& on_progress) const;
 

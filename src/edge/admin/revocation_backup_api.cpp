@@ -6,7 +6,6 @@ namespace playhead {
 namespace {
 
 constexpr std::size_t page_size = 1000;
-constexpr std::size_t max_restored_count = 100;
 constexpr std::size_t max_key_size = 100;
 
 Revocation parse_revocation(const Json& entry) {
@@ -24,17 +23,27 @@ Revocation parse_revocation(const Json& entry) {
 }  // namespace
 
 Task<HttpResponse> export_revocations(Revocations& revocations, const ApiRequest& request) {
-  co_await request.wait_until_current();
+  std::vector<std::string> failures;
+  try {
+    co_await request.wait_until_current();
+  } catch (const Error&) {
+    // The last host of a fleet cannot catch up without etcd, and may have the only copy.
+    if (request.get_query("skip_failures") != "true") {
+      throw;
+    }
+    failures.emplace_back("this host has not caught up with etcd or another host, so it may lack later revocations");
+  }
   const std::vector<Revocation> entries = revocations.list_revocations(request.get_query("after"), page_size);
-  co_return make_json_response(
-      {{"entries", entries}, {"next", entries.size() < page_size ? Json() : Json(entries.back().key)}});
+  co_return make_json_response({{"entries", entries},
+                                {"next", entries.size() < page_size ? Json() : Json(entries.back().key)},
+                                {"failures", failures}});
 }
 
 Task<HttpResponse> restore_revocations(EventLoop& loop, Revocations& revocations, const ApiRequest& request) {
   const Json entries = RequestBody(request.http.body).get_json().value("entries", Json());
-  if (!entries.is_array() || entries.size() > max_restored_count) {
+  if (!entries.is_array() || entries.size() > max_restored_revocation_count) {
     throw Error(ErrorCode::bad_request,
-                fmt::format("entries must be an array of at most {} revocations", max_restored_count));
+                fmt::format("entries must be an array of at most {} revocations", max_restored_revocation_count));
   }
   std::vector<Revocation> parsed;
   std::ranges::transform(entries, std::back_inserter(parsed), parse_revocation);

@@ -5,6 +5,8 @@
 
 namespace playhead {
 
+inline constexpr std::size_t max_restored_revocation_count = 100;
+
 // The handlers of /v1/revocation-state, which has every revocation with its original time.
 Task<HttpResponse> export_revocations(Revocations& revocations, const ApiRequest& request);
 /// It is a join, so it can be repeated and undoes no later revocation.

@@ -112,10 +112,9 @@ class UploadApi {
   Task<HttpResponse> find_matches(const ApiRequest& request) {
     co_await request.wait_until_current();
     Json films = Json::array();
-    if (const std::optional<FilmId> id = service_.find_uploaded_film(request.get_query("digest"))) {
-      // A film that has lost its torrent gets it back from a repeated creation.
-      const bool has_torrent = co_await service_.has_torrent(*id);
-      co_return make_json_response({{"uploaded_film_id", has_torrent ? Json(*id) : Json()}, {"film_ids", films}});
+    std::vector<std::string> digests(1, request.get_query("digest"));
+    if (const KnownUpload known = co_await service_.find_upload(std::move(digests)); known.film) {
+      co_return make_json_response({{"uploaded_film_id", *known.film}, {"film_ids", films}});
     }
     if (const std::int64_t size = request.find_query_integer("size").value_or(0); size > 0) {
       films = co_await service_.find_torrent_films(size);
@@ -124,7 +123,8 @@ class UploadApi {
   }
 
   Task<HttpResponse> resume_upload(const ApiRequest& request) {
-    const UploadState state = co_await service_.resume_upload(co_await fetch_requested_film(context_, request));
+    const UploadState state = co_await service_.resume_upload(co_await fetch_requested_film(context_, request),
+                                                              request.get_query("preserve_release") == "true");
     const Membership& membership = context_.membership;
     const Json urls{{"server_url", membership.get_local_host().public_url},
                     {"owner_url", membership.get_hosts().at(find_film_owner(membership, *state.record)).public_url}};
@@ -133,6 +133,12 @@ class UploadApi {
       description.update(urls);
       return make_json_response(description);
     });
+  }
+
+  Task<HttpResponse> abandon_upload(const ApiRequest& request) {
+    const auto film = co_await fetch_requested_film(context_, request);
+    co_await service_.abandon_upload(film->id);
+    co_return make_json_response({{"film_id", film->id}, {"is_removed", !context_.catalogue.find_summary(film->id)}});
   }
 
   Task<HttpResponse> write_part(const ApiRequest& request) {
@@ -207,6 +213,7 @@ std::vector<Route> list_upload_routes(FilmApiContext& context, FilmTransfer* tra
       {"POST", "/v1/uploads", Role::admin,
        std::bind_front(&ImportPacer::handle_in_turn, &pacer, with_api(&UploadApi::create_upload))},
       {"POST", film + "/upload", Role::admin, with_api(&UploadApi::resume_upload)},
+      {"DELETE", film + "/upload", Role::admin, with_api(&UploadApi::abandon_upload)},
       {"PUT", film + "/upload/{stored_file}/{chunk}", Role::admin, with_api(&UploadApi::write_part)},
       {"GET", film + "/files", Role::admin, with_api(&UploadApi::list_files)},
       {"GET", film + "/files/{file_index}", Role::admin, with_api(&UploadApi::read_file)},

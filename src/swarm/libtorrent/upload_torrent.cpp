@@ -62,6 +62,27 @@ Bytes make_upload_metainfo(const std::string& name, const std::vector<HashedFile
   return Bytes(bencode(root));
 }
 
+std::map<int, HashedFile> list_upload_files(const Bytes& metainfo) {
+  const lt::bdecode_node root = bdecode_dictionary(metainfo.view());
+  const lt::bdecode_node info = root ? root.dict_find_dict("info") : lt::bdecode_node();
+  const lt::bdecode_node entries = info ? info.dict_find_list("files") : lt::bdecode_node();
+  if (!entries) {
+    throw Error(ErrorCode::invalid_torrent, "the torrent of an upload has no list of files");
+  }
+  std::string_view pieces = find_string(info, "pieces");
+  std::map<int, HashedFile> files;
+  for (int index = 0; index < entries.list_size(); ++index) {
+    if (const lt::bdecode_node entry = entries.list_at(index); find_string(entry, "attr") != "p") {
+      const std::int64_t size = entry.dict_find_int_value("length");
+      const std::string_view hashes = pieces.substr(0, ((size - 1) / upload_piece_size + 1) * piece_hash_size);
+      const lt::bdecode_node path = entry.dict_find_list("path");
+      files[index] = {std::string(get_string(path.list_at(path.list_size() - 1))), size, std::string(hashes)};
+      pieces.remove_prefix(hashes.size());
+    }
+  }
+  return files;
+}
+
 std::string compute_upload_digest(const HashedFile& video) {
   return encode_hex(compute_sha256(fmt::format("{}:{}", video.size, video.piece_hashes)).substr(0, digest_size));
 }
