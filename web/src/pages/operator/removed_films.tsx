@@ -17,7 +17,7 @@ interface RemovedFilm {
 
 function describeRemovedFilm({ expires_at_s, size_bytes, copy_count }: RemovedFilm): string {
   if (copy_count === 0) {
-    return "No reachable host has its whole source, so it would need its swarm";
+    return "No reachable host has its whole source, so it would need its swarm or its files";
   }
   const end = expires_at_s === null ? "it is purged" : new Date(1000 * expires_at_s).toLocaleString();
   return `${formatBytes(size_bytes)} · ${copy_count} ${copy_count === 1 ? "copy" : "copies"} · in the trash until ${end}`;
@@ -64,9 +64,10 @@ export function RemovedFilmTable({ stateField }: { stateField: JSX.Element }): J
           <RemovedFilmRow key={film.film_id} film={film} onChange={list.reload} />
         ))}
         {list.value?.total_count === 0 && (
-          <li class="muted">{list.query ? "No removed film matches." : "The trash is empty."}</li>
+          <li class="muted">{list.query ? "No removed film matches." : "No removed film is in the trash."}</li>
         )}
       </ul>
+      <p class="muted">A released film stays in the library, where “Keep” takes its source back from the trash.</p>
       {list.pager}
     </>
   );

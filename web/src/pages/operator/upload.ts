@@ -11,7 +11,9 @@ const CONCURRENT_PART_COUNT = 3;
 const PART_TIMEOUT_MS = 300_000;
 const PROGRESS_TIMEOUT_MS = 300_000;
 const SPACE_TIMEOUT_MS = 10_000;
+const RETRY_NOTICE_DELAY_MS = 2000;
 const POLL_INTERVAL_MS = 300;
+const NON_MEDIA_NAME = /\.(srt|ass|ssa|vtt|sub|idx|sup|smi|sami|[ot]t[fc]|jpe?g|png|webp|bmp)$/i;
 
 export interface PlannedFilm {
   name: string;
@@ -47,6 +49,19 @@ export interface UploadResult {
 
 export type ProgressListener = (activity: string, doneBytes: number, totalBytes: number) => void;
 
+export interface UploadListeners {
+  onProgress: ProgressListener;
+  /** Receives why the upload is held up. The next call of `onProgress` ends that. */
+  onRetry: (error: PlayheadError) => void;
+}
+
+/** The film is listed, and uploading its files again resumes it. */
+export class UnfinishedUploadError extends Error {
+  constructor(readonly lastError: PlayheadError) {
+    super(lastError.message);
+  }
+}
+
 export function getLocalPath(file: File): string {
   return file.webkitRelativePath || file.name;
 }
@@ -60,12 +75,28 @@ function encodeBinaryString(bytes: Uint8Array): string {
   return Array.from(bytes, (byte) => String.fromCharCode(byte)).join("");
 }
 
-/** `crypto.subtle` is missing on a page that is served without TLS. */
+function makeIncompleteError(file: File, cause: string): PlayheadError {
+  return PlayheadError.createFatal("source_damaged", `${file.name} is incomplete: ${cause}`);
+}
+
+/**
+ * Refuses the zeros of an unfinished download, as src/import/incomplete_file.cpp does. `crypto.subtle` is missing on a
+ * page that is served without TLS.
+ */
 async function hashPieces(file: File, onProgress: ProgressListener): Promise<string> {
-  let hashes = "";
+  let [hashes, zeroCount] = ["", 0];
   for (let offset = 0; offset < file.size; offset += PIECE_SIZE) {
     onProgress(`Reading ${file.name}`, offset, file.size);
     const piece = new Uint8Array(await file.slice(offset, offset + PIECE_SIZE).arrayBuffer());
+    const firstIndex = piece.findIndex((byte) => byte !== 0);
+    if (zeroCount + (firstIndex < 0 ? piece.length : firstIndex) >= PIECE_SIZE && !/\.wav$/i.test(file.name)) {
+      const cause = `4 MiB from offset ${offset - zeroCount} are zeros, as in an unfinished download or copy`;
+      throw makeIncompleteError(file, cause);
+    }
+    zeroCount = 0;
+    while (piece[piece.length - 1 - zeroCount] === 0) {
+      zeroCount += 1;
+    }
     const padding = new Uint8Array(PIECE_SIZE - piece.length);
     hashes += encodeBinaryString(sha1.create().update(piece).update(padding).digest());
   }
@@ -127,7 +158,7 @@ async function completeFilm(
   fleet: FleetClient,
   filmId: string,
   localFiles: File[],
-  onProgress: ProgressListener,
+  { onProgress, onRetry }: UploadListeners,
 ): Promise<[string, boolean]> {
   let [progressTimeMs, hasSent] = [performance.now(), false];
   const recordProgress: ProgressListener = (...progress) => {
@@ -150,6 +181,9 @@ async function completeFilm(
       const timeoutMs = error.code === "disk_full" ? SPACE_TIMEOUT_MS : PROGRESS_TIMEOUT_MS;
       if (!error.body.retryable || performance.now() > progressTimeMs + timeoutMs) {
         throw error;
+      }
+      if (performance.now() > progressTimeMs + RETRY_NOTICE_DELAY_MS) {
+        onRetry(error);
       }
     }
     await sleepFor(POLL_INTERVAL_MS);
@@ -184,7 +218,7 @@ async function completeTorrentFilm(
   fleet: FleetClient,
   video: File,
   selectedFiles: File[],
-  onProgress: ProgressListener,
+  listeners: UploadListeners,
 ): Promise<UploadResult | undefined> {
   const { film_ids } = await fleet.callApi<{ film_ids: string[] }>(`/v1/uploads/matches?size=${video.size}`);
   const localFiles = [video, ...selectedFiles.filter(({ size }) => size !== video.size)];
@@ -192,9 +226,9 @@ async function completeTorrentFilm(
     try {
       const path = `${getFilmPath(filmId)}/files`;
       const [file] = (await fleet.callApi<{ files: { file_index: number; is_stored: boolean }[] }>(path)).files;
-      const completion = file.is_stored ? undefined : await completeFilm(fleet, filmId, localFiles, onProgress);
-      if (await isStoredEqually(fleet, filmId, file.file_index, video, onProgress)) {
-        const [title, hasChanged] = completion ?? (await completeFilm(fleet, filmId, localFiles, onProgress));
+      const completion = file.is_stored ? undefined : await completeFilm(fleet, filmId, localFiles, listeners);
+      if (await isStoredEqually(fleet, filmId, file.file_index, video, listeners.onProgress)) {
+        const [title, hasChanged] = completion ?? (await completeFilm(fleet, filmId, localFiles, listeners));
         return { title, hasChanged, warnings: [] };
       }
     } catch (error) {
@@ -206,27 +240,34 @@ async function completeTorrentFilm(
   return undefined;
 }
 
+interface CreatedUpload {
+  film_id: string;
+  is_new: boolean;
+  warnings: string[];
+  omitted_files?: number[];
+}
+
 /** Resolves once the film is kept. Repeating it with the same files resumes it. */
 export async function uploadFilm(
   fleet: FleetClient,
   film: PlannedFilm,
   selectedFiles: File[],
-  onProgress: ProgressListener,
+  listeners: UploadListeners,
 ): Promise<UploadResult> {
-  const video = selectedFiles[film.files[0].index];
-  const completed = await completeTorrentFilm(fleet, video, selectedFiles, onProgress);
+  const localFiles = film.files.map(({ index }) => selectedFiles[index]);
+  const completed = await completeTorrentFilm(fleet, localFiles[0], selectedFiles, listeners);
   if (completed) {
     return completed;
-  }
-  const declaredSize = await readDeclaredSize(video);
-  if (declaredSize > video.size) {
-    const message = `it is incomplete: it has ${video.size} bytes, and its header declares ${declaredSize}`;
-    throw PlayheadError.createFatal("source_damaged", message);
   }
   const files = [];
   for (const { index, path } of film.files) {
     const file = selectedFiles[index];
-    files.push({ path, size: file.size, piece_hashes: await hashPieces(file, onProgress) });
+    // The first words of a subtitle file could pass for the header of an MP4 box.
+    const declaredSize = NON_MEDIA_NAME.test(file.name) ? 0 : await readDeclaredSize(file);
+    if (declaredSize > file.size) {
+      throw makeIncompleteError(file, `it has ${file.size} bytes, and its header declares ${declaredSize}`);
+    }
+    files.push({ path, size: file.size, piece_hashes: await hashPieces(file, listeners.onProgress) });
   }
   const nfo_files = [];
   for (const file of film.nfo_indexes.map((index) => selectedFiles[index])) {
@@ -234,15 +275,21 @@ export async function uploadFilm(
     nfo_files.push({ path: getLocalPath(file), content: btoa(encodeBinaryString(content)) });
   }
   const request: ApiRequest = { method: "POST", body: { name: film.name, files, nfo_files } };
-  const created = await fleet.callApi<{ film_id: string; is_new: boolean; warnings: string[] }>("/v1/uploads", request);
-  const localFiles = film.files.map(({ index }) => selectedFiles[index]);
+  const created = await fleet.callApi<CreatedUpload>("/v1/uploads", request);
   try {
-    const [title, hasSent] = await completeFilm(fleet, created.film_id, localFiles, onProgress);
-    return { title, hasChanged: created.is_new || hasSent, warnings: created.warnings };
+    const [title, hasSent] = await completeFilm(fleet, created.film_id, localFiles, listeners);
+    const omissions = (created.omitted_files ?? []).map(
+      (index) =>
+        `Skipped ${getLocalPath(localFiles[index])}: ${title} has been added without it; remove that film and add it again.`,
+    );
+    return { title, hasChanged: created.is_new || hasSent, warnings: [...created.warnings, ...omissions] };
   } catch (cause) {
+    const error = PlayheadError.from(cause);
     // No later upload would complete a film that does not fit, or whose file has changed.
-    if (created.is_new && ["disk_full", "source_damaged"].includes(PlayheadError.from(cause).code)) {
-      await fleet.callApi(getFilmPath(created.film_id), { method: "DELETE" }).catch(() => undefined);
+    if (created.is_new && ["disk_full", "source_damaged"].includes(error.code)) {
+      await fleet.callApi(`${getFilmPath(created.film_id)}/upload`, { method: "DELETE" }).catch(() => undefined);
+    } else if (error.body.retryable) {
+      throw new UnfinishedUploadError(error);
     }
     throw cause;
   }

@@ -92,10 +92,10 @@ export async function removeUndeleteAndPurgeFilm(driver) {
   assert.match(questions[0], /Watching now: bob/);
   await driver.saveScreenshot("trash");
   await driver.press("button::-p-text(Undelete)");
-  await driver.waitForText("The trash is empty");
+  await driver.waitForText("No removed film is in the trash");
   await removeFilm();
   await driver.press("button::-p-text(Purge)");
-  await driver.waitForText("The trash is empty");
+  await driver.waitForText("No removed film is in the trash");
   assert.match(questions.at(-1), /for good/);
 }
 
