@@ -14,7 +14,7 @@ struct CaptionScreen {
   bool is_at_top = false;
 };
 
-/// Decodes `channel`, from 1 to 4, beginning with its first command in `pairs` that selects a caption mode.
+/// Decodes `channel`, from 1 to 4, beginning with its first command in `pairs` that selects or implies a caption mode.
 std::vector<CaptionScreen> decode_caption_screens(std::span<const CaptionPair> pairs, int channel);
 
 }  // namespace playhead

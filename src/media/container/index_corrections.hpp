@@ -54,7 +54,9 @@ struct IndexCorrections {
   // These name a track by the id of its stereo rendition.
   /// The copied tracks that have undecodable AAC frames, or parts that the scan could not read.
   std::set<std::string> damaged_audio_tracks;
-  /// For a copied track that gains channels after its start, the film time of a frame that has the most.
+  /// The tracks that are not copied, because most of their timestamps are off the grid of their frames.
+  std::set<std::string> off_grid_audio_tracks;
+  /// For a track of AC-3 or E-AC-3 that gains channels after its start, the film time of a frame that has the most.
   std::map<std::string, double> audio_format_times_s;
   std::map<std::string, std::vector<GridShift>> grid_shifts;
 
@@ -63,7 +65,7 @@ struct IndexCorrections {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(IndexCorrections, jump_offsets, part_end_offsets, late_streams,
                                                 needs_all_headers, false_keyframe_indexes, has_recovery_points,
                                                 caption_channels, variable_rate_file_indexes, damaged_audio_tracks,
-                                                audio_format_times_s, grid_shifts)
+                                                off_grid_audio_tracks, audio_format_times_s, grid_shifts)
 
 /// `text` is ScanResult::corrections.
 inline IndexCorrections parse_index_corrections(const std::string& text) {

@@ -101,6 +101,23 @@ class CaptionsTest : public testing::Test {
   FieldData second_field;
 };
 
+TEST_F(CaptionsTest, CaptionsWhoseModeIsSelectedOnceContinue) {
+  // Roll-up on CC1 with a row each second, and pop-on on CC3.
+  first_field.clear();
+  send_pairs(first_field, 0, "\x14\x26\x14\x26");
+  send_pairs(second_field, 0, "\x15\x20\x15\x20");
+  for (int row = 0; row < 16; ++row) {
+    send_pairs(first_field, 2 + 25 * row, fmt::format("\x14\x2D\x14\x2D\x14\x70\x14\x70Row {:02}", row));
+    send_pairs(second_field, 2 + 25 * row,
+               fmt::format("\x15\x2E\x15\x2E\x14\x70\x14\x70Pop {:02}\x15\x2F\x15\x2F", row));
+  }
+  write_atsc_film();
+  IndexedFilm film(workspace.get_path("film.m2v"));
+  film.scan_and_correct();
+  EXPECT_THAT(list_cues(film, "subtitles-cc1").back(), testing::EndsWith(" Row 13\nRow 14\nRow 15\n"));
+  EXPECT_THAT(list_cues(film, "subtitles-cc3").back(), testing::EndsWith(" Pop 15\n"));
+}
+
 TEST_F(CaptionsTest, PopOnCaptionsAreATrackInEveryContainer) {
   write_atsc_film();
   workspace.run_command(

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "core/byte_order.hpp"
+#include "media/container/index_corrections.hpp"
 #include "media/container/scan/source_scan.hpp"
 #include "unit/libav/test_film.hpp"
 
@@ -26,17 +27,23 @@ TEST_F(ScanTest, ARightIndexNeedsNoCorrection) {
   }
 }
 
-TEST_F(ScanTest, IntactAndStretchedAudioNeedsNoCorrection) {
+TEST_F(ScanTest, IntactAudioNeedsNoCorrectionAndStretchedAudioLosesOnlyItsCopy) {
   for (const std::string codec : {"aac", "aac -ar 44100", "eac3 -ar 44100", "libopus", "libvorbis", "flac",
                                   "libmp3lame", "pcm_s16le", "truehd -strict -2", "dca -strict -2"}) {
     workspace.run_command(fmt::format(
         "ffmpeg -v error -y -f lavfi -i color=s=32x32:r=24 -f lavfi -i sine=r=48000 -t 20 -c:v libx264 -g 50 -c:a {} "
         "film.mkv && mkvmerge -q -o laced.mkv film.mkv && mkvmerge -q -o stretched.mkv --sync 1:0,1001/1000 film.mkv",
         codec));
-    for (const char* file_name : {"film.mkv", "laced.mkv", "stretched.mkv"}) {
+    for (const char* file_name : {"film.mkv", "laced.mkv"}) {
       EXPECT_EQ(IndexedFilm(workspace.get_path(file_name)).scan_and_correct().corrections, "")
           << codec << ' ' << file_name;
     }
+    IndexedFilm stretched(workspace.get_path("stretched.mkv"));
+    const bool has_copy = !stretched.media.info.alternate_audio.empty();
+    const IndexCorrections expected =
+        has_copy ? IndexCorrections{.off_grid_audio_tracks = {"audio-0"}} : IndexCorrections();
+    EXPECT_TRUE(parse_index_corrections(stretched.scan_and_correct().corrections) == expected) << codec;
+    EXPECT_THAT(stretched.media.info.alternate_audio, testing::IsEmpty()) << codec;
   }
 }
 

@@ -73,7 +73,7 @@ Alternate describe_surround_transcode(Rendition track) {
 
 /// What the choice between a copy and a transcode depends on.
 struct TrackProbe {
-  const AVCodecParameters& codec;
+  const AVStream& stream;
   /// The first reads only at the track's start.
   std::function<std::vector<Packet>(TimeWindow)> read_first_packets;
   std::function<std::vector<Packet>(TimeWindow)> read_packets;
@@ -83,24 +83,60 @@ struct TrackProbe {
   double last_time_s = 0;
 };
 
-std::optional<Alternate> describe_copy(const TrackProbe& probe, const Rendition& track, const SourceLayout& layout) {
-  const AVCodecID codec = probe.codec.codec_id;
-  const bool has_aac = codec == AV_CODEC_ID_AAC && probe.codec.extradata_size > 0;
+/// The packets of a track that show its format.
+struct FormatSample {
+  std::vector<Packet> first_packets;
+  /// Those at which the scan has found more channels, if it has.
+  std::vector<Packet> widest_packets;
+};
+
+FormatSample read_format_sample(const TrackProbe& probe, const Rendition& track, const SourceLayout& layout) {
+  const double begin_s = std::max(probe.first_time_s, layout.start_s);
+  FormatSample sample{probe.read_first_packets({begin_s, begin_s + probe_duration_s})};
+  const std::map<std::string, double>& format_times_s = layout.corrections.audio_format_times_s;
+  if (const auto found = format_times_s.find(track.id.value); found != format_times_s.end()) {
+    const double time_s = layout.start_s + found->second;
+    sample.widest_packets = probe.read_packets({time_s, time_s + probe_duration_s});
+  }
+  return sample;
+}
+
+/// Returns the most channels that a frame of the consecutive `packets` has, or 0 if none decodes.
+int decode_channel_count(const AVStream& stream, const std::vector<Packet>& packets) {
+  if (packets.empty()) {
+    return 0;
+  }
+  const std::optional<AudioCodec> changed_codec = get_changed_codec(*packets.front());
+  const CodecContext decoder = changed_codec ? changed_codec->allocate_context() : open_probing_decoder(stream);
+  if (!decoder || avcodec_open2(decoder.get(), decoder->codec, nullptr) < 0) {
+    return 0;
+  }
+  int channel_count = 0;
+  const Frame frame(av_frame_alloc());
+  for (const Packet& packet : packets) {
+    // The samples that an edit list hides show the channels too.
+    avcodec_send_packet(decoder.get(), make_packet(get_packet_data(*packet)).get());
+    while (avcodec_receive_frame(decoder.get(), frame.get()) >= 0) {
+      channel_count = std::max(channel_count, frame->ch_layout.nb_channels);
+    }
+  }
+  return channel_count;
+}
+
+std::optional<Alternate> describe_copy(const TrackProbe& probe, const FormatSample& sample, const Rendition& track,
+                                       const SourceLayout& layout) {
+  const AVCodecID codec = probe.stream.codecpar->codec_id;
+  const bool has_aac = codec == AV_CODEC_ID_AAC && probe.stream.codecpar->extradata_size > 0;
   if (!has_aac && codec != AV_CODEC_ID_AC3 && codec != AV_CODEC_ID_EAC3) {
     return std::nullopt;
   }
-  const double begin_s = std::max(probe.first_time_s, layout.start_s);
-  const std::vector<Packet> packets = probe.read_first_packets({begin_s, begin_s + probe_duration_s});
-  std::optional<Alternate> copy =
-      has_aac ? describe_aac_copy(probe.codec, track, probe.estimate_bit_rate()) : describe_dolby_copy(packets, track);
-  const std::map<std::string, double>& format_times_s = layout.corrections.audio_format_times_s;
-  if (const auto found = format_times_s.find(track.id.value); copy && found != format_times_s.end()) {
-    const double time_s = layout.start_s + found->second;
-    copy = describe_dolby_copy(probe.read_packets({time_s, time_s + probe_duration_s}), track).value_or(*copy);
-  }
+  const std::vector<Packet>& packets = sample.first_packets;
+  std::optional<Alternate> copy = has_aac ? describe_aac_copy(*probe.stream.codecpar, track, probe.estimate_bit_rate())
+                                          : describe_dolby_copy(packets, track);
   if (!copy) {
     return std::nullopt;
   }
+  copy = describe_dolby_copy(sample.widest_packets, track).value_or(*copy);
   AlternateAudioFormat& format = copy->format;
   format.first_sample =
       std::llround(std::remainder((probe.first_time_s - layout.start_s) * format.sample_rate, format.frame_size));
@@ -117,10 +153,17 @@ std::optional<Alternate> describe_copy(const TrackProbe& probe, const Rendition&
 std::optional<Alternate> describe_alternate(const TrackProbe& probe, Rendition track, const SourceLayout& layout) {
   track.stereo_rendition = track.id;
   const bool has_known_times = probe.last_time_s - probe.first_time_s <= 2 * (layout.end_s - layout.start_s);
-  if (std::optional<Alternate> copy = has_known_times ? describe_copy(probe, track, layout) : std::nullopt) {
-    return copy;
+  const FormatSample sample = has_known_times ? read_format_sample(probe, track, layout) : FormatSample();
+  if (has_known_times && !layout.corrections.off_grid_audio_tracks.contains(track.id.value)) {
+    if (std::optional<Alternate> copy = describe_copy(probe, sample, track, layout)) {
+      return copy;
+    }
   }
-  return probe.codec.ch_layout.nb_channels > 2 ? std::optional(describe_surround_transcode(track)) : std::nullopt;
+  // A sample entry of MP4 can state two channels for any number, and libavformat's probe can end before the track.
+  const int decoded_count = std::max(decode_channel_count(probe.stream, sample.first_packets),
+                                     decode_channel_count(probe.stream, sample.widest_packets));
+  const int channel_count = decoded_count > 0 ? decoded_count : probe.stream.codecpar->ch_layout.nb_channels;
+  return channel_count > 2 ? std::optional(describe_surround_transcode(track)) : std::nullopt;
 }
 
 /// Like read_audio_packets(), but where measuring the track's extent has read already, and so without a search.
@@ -152,7 +195,7 @@ std::optional<Alternate> describe_embedded_alternate(Demuxer& demuxer, const Ren
                                                      const SourceLayout& layout) {
   const SourceTrack& track = layout.tracks.at(stereo.id);
   const TrackProbe probe{
-      *demuxer.get_initial_stream(track.stream_index).codecpar,
+      demuxer.get_initial_stream(track.stream_index),
       [&](TimeWindow window) { return read_first_packets(demuxer, layout, track, window); },
       [&](TimeWindow window) { return read_audio_packets(demuxer, layout, track, window.begin_s, window); },
       [&] {
@@ -173,7 +216,7 @@ std::optional<Alternate> describe_file_alternate(SourceReader& source, const Ren
   const AVCodecParameters& codec = *reader.get_stream().codecpar;
   const double first_time_s = file.first_time_s - file.start_s + layout.start_s;
   return describe_alternate(
-      {codec, [&reader](TimeWindow window) { return reader.read_packets(window); },
+      {reader.get_stream(), [&reader](TimeWindow window) { return reader.read_packets(window); },
        [&](TimeWindow window) { return AudioFileReader(cache, track, layout).read_packets(window); },
        [&codec] { return static_cast<double>(codec.bit_rate); }, first_time_s, first_time_s},
       stereo, layout);

@@ -131,7 +131,8 @@ class AudioPacketReader {
   }
 
   /// Returns the next packet of the track, or null at the end of the file or after `duration_s` of video without one.
-  Packet read_packet(double duration_s) {
+  /// The video before `gap_start_s` does not count.
+  Packet read_packet(double duration_s, double gap_start_s = std::numeric_limits<double>::lowest()) {
     if (!tail_packets_.empty()) {
       Packet packet = std::move(tail_packets_.back());
       tail_packets_.pop_back();
@@ -145,7 +146,7 @@ class AudioPacketReader {
       }
       if (const auto time_s = get_packet_time_s(*packet);
           time_s && packet->stream_index == demuxer_.get_video_stream().index) {
-        limit_s = limit_s.value_or(*time_s + duration_s);
+        limit_s = limit_s.value_or(std::max(*time_s, gap_start_s) + duration_s);
         if (time_s > limit_s && ++late_frame_count > maximum_reorder_depth) {
           break;
         }
@@ -272,16 +273,18 @@ std::vector<Packet> read_audio_packets(Demuxer& demuxer, const SourceLayout& lay
                : std::vector<Packet>();
   }
   AudioPacketReader reader(demuxer, layout, track);
-  double search_duration_s = reader.get_search_duration_s();
-  const auto adjust_search = [&](Packet packet) {
+  bool has_last_packet = false;
+  const auto record_packet = [&](Packet packet) {
     if (const auto time_s = packet ? get_packet_time_s(*packet) : std::nullopt) {
-      const bool is_last = *time_s >= extent.last.time_s - AudioPacketReader::timestamp_tolerance_s;
-      search_duration_s = is_last ? trailing_search_duration_s : reader.get_search_duration_s();
+      has_last_packet = *time_s >= extent.last.time_s - AudioPacketReader::timestamp_tolerance_s;
     }
     return packet;
   };
-  return collect_audio_packets(adjust_search(reader.seek_to_packet(window.begin_s, seek_time_s)), window,
-                               [&] { return adjust_search(reader.read_packet(search_duration_s)); });
+  // The first packet can precede a gap that ends within the window.
+  return collect_audio_packets(record_packet(reader.seek_to_packet(window.begin_s, seek_time_s)), window, [&] {
+    return record_packet(has_last_packet ? reader.read_packet(trailing_search_duration_s)
+                                         : reader.read_packet(reader.get_search_duration_s(), seek_time_s));
+  });
 }
 
 }  // namespace playhead

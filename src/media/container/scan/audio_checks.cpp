@@ -12,6 +12,47 @@
 namespace playhead {
 namespace {
 
+/// Finds the format with the most channels among consecutive frames of AC-3 or E-AC-3.
+class ChannelTracker {
+ public:
+  void add_frame(const DolbyAudioFormat& frame, double film_time_s) {
+    if (const Channels channels(frame.channel_count, std::min(frame.object_count, maximum_object_count));
+        channels != run_.channels) {
+      run_ = {channels};
+    }
+    if (++run_.frame_count == confirming_frame_count / 2) {
+      run_.time_s = film_time_s;
+    }
+    if (run_.frame_count == confirming_frame_count && run_.channels > widest_.channels) {
+      widest_ = run_;
+    }
+  }
+
+  /// Adds a correction for `track` if that format has more channels than `rendition` declares.
+  void report_wider_format(const Rendition& rendition, const RenditionId& track, IndexCorrections& corrections) const {
+    if (widest_.channels > Channels(rendition.channel_count, rendition.audio_object_count)) {
+      corrections.audio_format_times_s[track.value] = widest_.time_s;
+    }
+  }
+
+ private:
+  /// Damage can imitate a header.
+  static constexpr int confirming_frame_count = 16;
+  static constexpr int maximum_object_count = 16;
+
+  /// The numbers of channels and of objects.
+  using Channels = std::pair<int, int>;
+  struct ChannelRun {
+    Channels channels;
+    int frame_count = 0;
+    /// The film time of a frame in the middle of the first `confirming_frame_count`.
+    double time_s = 0;
+  };
+
+  ChannelRun run_;
+  ChannelRun widest_;
+};
+
 /// Measures a copied audio rendition, and finds its undecodable frames and the format with the most channels.
 class CopyAnalyzer {
  public:
@@ -21,13 +62,18 @@ class CopyAnalyzer {
 
   void add_packet(const AVStream& stream, const AVPacket& packet) {
     time_s_ = get_packet_time_s(packet).value_or(time_s_ + get_frame_duration_s() + layout_.start_s) - layout_.start_s;
+    if (const std::optional<double> time_s = get_packet_time_s(packet);
+        time_s && (packet.flags & estimated_time_flag) == 0) {
+      ++timed_packet_count_;
+      off_grid_packet_count_ += find_audio_frame_number(format_, layout_, *time_s) ? 0 : 1;
+    }
     if (!can_copy_audio_packet(format_, stream, packet)) {
       return;
     }
     if (is_aac(format_)) {
       has_undecodable_frames_ = has_undecodable_frames_ || !verifier_.verify_frame(get_packet_data(packet));
     } else {
-      track_channels(parse_dolby_audio(get_packet_data(packet)).value());
+      channels_.add_frame(parse_dolby_audio(get_packet_data(packet)).value(), time_s_);
     }
     if (const double end_s = time_s_ + get_frame_duration_s(); end_s > 0 && time_s_ < timeline_.get_duration_s()) {
       CopiedFrames& frames = segments_.at(timeline_.find_segment(std::min(end_s, get_last_start_s())).value);
@@ -40,9 +86,10 @@ class CopyAnalyzer {
     if (has_undecodable_frames_) {
       corrections.damaged_audio_tracks.insert(copy_.stereo_rendition.value);
     }
-    if (widest_.channels > Channels(copy_.channel_count, copy_.audio_object_count)) {
-      corrections.audio_format_times_s[copy_.stereo_rendition.value] = widest_.time_s;
+    if (2 * off_grid_packet_count_ > timed_packet_count_) {
+      corrections.off_grid_audio_tracks.insert(copy_.stereo_rendition.value);
     }
+    channels_.report_wider_format(copy_, copy_.stereo_rendition, corrections);
     double bit_count = 0;
     double peak = 0;
     for (SegmentIndex index; const CopiedFrames& frames : segments_) {
@@ -68,18 +115,7 @@ class CopyAnalyzer {
   static constexpr std::int64_t segment_overhead_size = 120;
   /// Only a film's last segment is shorter.
   static constexpr double minimum_peak_duration_s = 0.5;
-  /// Damage can imitate a header.
-  static constexpr int confirming_frame_count = 16;
-  static constexpr int maximum_object_count = 16;
 
-  /// The numbers of channels and of objects.
-  using Channels = std::pair<int, int>;
-  struct ChannelRun {
-    Channels channels;
-    int frame_count = 0;
-    /// The film time of a frame in the middle of the first `confirming_frame_count`.
-    double time_s = 0;
-  };
   struct CopiedFrames {
     std::int64_t count = 0;
     std::int64_t size = 0;
@@ -88,19 +124,6 @@ class CopyAnalyzer {
   double get_frame_duration_s() const { return 1.0 * format_.frame_size / format_.sample_rate; }
   double get_last_start_s() const {
     return std::midpoint(timeline_.get_segment_start_s(timeline_.get_end() - 1), timeline_.get_duration_s());
-  }
-
-  void track_channels(const DolbyAudioFormat& frame) {
-    if (const Channels channels(frame.channel_count, std::min(frame.object_count, maximum_object_count));
-        channels != run_.channels) {
-      run_ = {channels};
-    }
-    if (++run_.frame_count == confirming_frame_count / 2) {
-      run_.time_s = time_s_;
-    }
-    if (run_.frame_count == confirming_frame_count && run_.channels > widest_.channels) {
-      widest_ = run_;
-    }
   }
 
   const Rendition& copy_;
@@ -112,8 +135,9 @@ class CopyAnalyzer {
   /// The film time of the latest packet.
   double time_s_ = 0;
   bool has_undecodable_frames_ = false;
-  ChannelRun run_;
-  ChannelRun widest_;
+  std::int64_t timed_packet_count_ = 0;
+  std::int64_t off_grid_packet_count_ = 0;
+  ChannelTracker channels_;
 };
 
 class CopyCheck final : public PacketCheck {
@@ -134,6 +158,28 @@ class CopyCheck final : public PacketCheck {
  private:
   int stream_index_;
   CopyAnalyzer analyzer_;
+};
+
+/// Finds surround sound in a track of AC-3 or E-AC-3 that begins in stereo and cannot be copied.
+class SurroundCheck final : public PacketCheck {
+ public:
+  SurroundCheck(const ScanContext& context, const Rendition& stereo) : PacketCheck(context), stereo_(stereo) {}
+
+  void add_other_packet(const AVPacket& packet) override {
+    if (packet.stream_index == context_.layout.get_track(stereo_).stream_index) {
+      time_s_ = get_packet_time_s(packet).value_or(time_s_);
+      if (const std::optional<DolbyAudioFormat> frame = parse_dolby_audio(get_packet_data(packet))) {
+        channels_.add_frame(*frame, time_s_ - context_.layout.start_s);
+      }
+    }
+  }
+
+  void finish() override { channels_.report_wider_format(stereo_, stereo_.id, context_.corrections); }
+
+ private:
+  const Rendition& stereo_;
+  double time_s_ = 0;
+  ChannelTracker channels_;
 };
 
 /// Returns consecutive windows that cover the film, and whose packets fit into memory.
@@ -188,6 +234,10 @@ PacketChecks make_audio_checks(const ScanContext& context) {
   for (const auto& [id, track] : context.layout.tracks) {
     if (track.frame_grid_origin_s) {
       checks.push_back(make_frame_grid_check(context, id));
+    }
+    if (const Rendition& stereo = context.info.get_rendition(id);
+        stereo.kind == RenditionKind::audio && !track.alternate) {
+      checks.push_back(std::make_unique<SurroundCheck>(context, stereo));
     }
   }
   return checks;

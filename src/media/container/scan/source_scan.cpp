@@ -12,6 +12,7 @@ namespace {
 
 /// One correction can uncover another, as a jump in a part that had been skipped.
 constexpr int maximum_pass_count = 4;
+constexpr std::array track_sets{&IndexCorrections::damaged_audio_tracks, &IndexCorrections::off_grid_audio_tracks};
 
 std::string format_corrections(const IndexCorrections& corrections) {
   return corrections == IndexCorrections() ? "" : dump_json(corrections);
@@ -156,6 +157,11 @@ Findings scan_audio_files(SourceReader& source, const MediaIndex& index, const I
     if (has_unindexed_rate_change(source, track)) {
       corrections.variable_rate_file_indexes.insert(track.file_index.value());
     }
+    for (const auto member : track_sets) {
+      if ((previous.*member).contains(id.value)) {
+        (corrections.*member).insert(id.value);
+      }
+    }
     if (const auto found = previous.audio_format_times_s.find(id.value); found != previous.audio_format_times_s.end()) {
       corrections.audio_format_times_s.insert(*found);
     }
@@ -174,8 +180,10 @@ void merge_findings(Findings& film, const Findings& files) {
                                    std::to_string(number + film.embedded_track_count - files.embedded_track_count));
   };
   film.corrections.variable_rate_file_indexes = files.corrections.variable_rate_file_indexes;
-  for (const std::string& id : files.corrections.damaged_audio_tracks) {
-    film.corrections.damaged_audio_tracks.insert(renumber_track(id));
+  for (const auto member : track_sets) {
+    for (const std::string& id : files.corrections.*member) {
+      (film.corrections.*member).insert(renumber_track(id));
+    }
   }
   for (const auto& [id, time_s] : files.corrections.audio_format_times_s) {
     film.corrections.audio_format_times_s[renumber_track(id)] = time_s;

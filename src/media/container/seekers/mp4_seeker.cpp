@@ -1,3 +1,4 @@
+#include <numeric>
 #include <set>
 
 #include "media/container/demux/box_reader.hpp"
@@ -108,10 +109,16 @@ class Mp4Seeker final : public ContainerSeeker {
 
   /// libavformat seeks as if every keyframe had the composition offset of the first.
   double find_decoding_time_s(double time_s) const {
+    const SeekPoint& keyframe = find_seek_point(keyframes_, time_s);
+    if (composition_offsets_.empty()) {
+      // After an edit, its offset and `reorder_delay_s_` can differ by some frames, which would reach the next
+      // keyframe.
+      const bool is_last = &keyframe == &keyframes_.back();
+      const double limit_s = is_last ? time_s : std::midpoint(keyframe.time_s, std::next(&keyframe)->time_s);
+      return std::max(std::min(time_s, limit_s), keyframe.time_s);
+    }
     const auto entries = list_index_entries(container_.video);
-    const auto entry = std::ranges::find(entries, find_seek_point(keyframes_, time_s).offset, &AVIndexEntry::pos);
-    return composition_offsets_.empty() ? std::max(time_s, keyframes_.front().time_s)
-                                        : estimate_entry_time_s(container_.video, *entry);
+    return estimate_entry_time_s(container_.video, *std::ranges::find(entries, keyframe.offset, &AVIndexEntry::pos));
   }
 
   Packet read_stored_packet() override {

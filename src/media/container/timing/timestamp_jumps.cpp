@@ -382,9 +382,15 @@ bool can_have_jumps(const Demuxer& demuxer) {
 }  // namespace
 
 bool has_audio_between(const PacketSample& sample, const PacketRecord& previous, const PacketRecord& next) {
+  // In a program stream, the second frame can begin in the last PES packet of the first, and end after the sound.
+  const auto following = std::ranges::find_if(sample.records, [&](const PacketRecord& record) {
+    return record.stream_index == next.stream_index && record.offset > next.offset;
+  });
   return std::ranges::any_of(sample.records, [&](const PacketRecord& record) {
-    return record.offset > previous.offset && record.offset < next.offset &&
-           record.time_s > previous.time_s + maximum_gap_s / 4 && record.time_s < next.time_s - maximum_gap_s / 4;
+    return record.stream_index != next.stream_index && record.offset > previous.offset &&
+           (following == sample.records.end() || record.offset < following->offset) &&
+           record.time_s > previous.decoding_time_s + maximum_gap_s / 4 &&
+           record.time_s < next.decoding_time_s - maximum_gap_s / 4;
   });
 }
 

@@ -17,7 +17,8 @@ std::vector<TimestampJump> find_timestamp_jumps(Demuxer& demuxer, const SourceLa
 /// reads from the video of `seek_time_s` to the window's first packet.
 void require_no_missed_jump(Demuxer& demuxer, const SourceLayout& layout, double seek_time_s, TimeWindow window);
 
-/// Whether `sample` has sound between two consecutive video records, which makes their distance a still picture.
+/// Whether `sample` has sound between the decoding times of two consecutive video records, which makes their distance a
+/// still picture. With reordering, the first can be shown after that picture.
 bool has_audio_between(const PacketSample& sample, const PacketRecord& previous, const PacketRecord& next);
 
 /// Whether the bytes between two consecutive video records are about those of their distance in time, as in a hole.
