@@ -4,6 +4,8 @@
 #include <array>
 #include <bit>
 #include <cmath>
+#include <map>
+#include <mutex>
 #include <numeric>
 #include <vector>
 
@@ -18,6 +20,9 @@ using Matrix = std::array<Color, 3>;
 
 constexpr Matrix bt2020_yuv_to_rgb{{{1, 0, 1.4746}, {1, -0.16455, -0.57135}, {1, 1.8814, 0}}};
 constexpr Matrix bt2020_to_bt709{{{1.6605, -0.5876, -0.0729}, {-0.1246, 1.1329, -0.0083}, {-0.0182, -0.1006, 1.1188}}};
+constexpr Matrix bt709_yuv_to_rgb{{{1, 0, 1.5748}, {1, -0.18732, -0.46812}, {1, 1.8556, 0}}};
+constexpr Matrix display_p3_to_bt709{{{1.2249, -0.2249, 0}, {-0.0421, 1.0421, 0}, {-0.0196, -0.0786, 1.0983}}};
+constexpr Matrix identity_matrix{{{1, 0, 0}, {0, 1, 0}, {0, 0, 1}}};
 constexpr Matrix bt709_rgb_to_yuv{{{0.2126, 0.7152, 0.0722}, {-0.1146, -0.3854, 0.5}, {0.5, -0.4542, -0.0458}}};
 constexpr Color bt2020_luminance_weights{0.2627, 0.6780, 0.0593};
 /// Diffuse white by ITU-R BT.2408.
@@ -54,14 +59,30 @@ Color decode_hlg(const Color& signal) {
   return transform_components(scene, [=](double value) { return value * gain; });
 }
 
-using TransferFunction = Color (*)(const Color&);
+struct InputColors {
+  bool is_pq = false;
+  Matrix yuv_to_rgb;
+  Matrix primaries_to_bt709;
+
+  auto operator<=>(const InputColors&) const = default;
+};
+
+/// Any other label counts as BT.2020.
+InputColors describe_colors(const AVFrame& frame) {
+  const Matrix& wide_gamut = frame.color_primaries == AVCOL_PRI_SMPTE432 ? display_p3_to_bt709 : bt2020_to_bt709;
+  return {frame.color_trc == AVCOL_TRC_SMPTE2084,
+          frame.colorspace == AVCOL_SPC_BT709 ? bt709_yuv_to_rgb : bt2020_yuv_to_rgb,
+          frame.color_primaries == AVCOL_PRI_BT709 ? identity_matrix : wide_gamut};
+}
 
 /// Maps 10-bit code values to 8-bit code values.
-Color tone_map_color(const Color& codes, TransferFunction decode) {
+Color tone_map_color(const Color& codes, const InputColors& input) {
+  const auto decode = input.is_pq ? decode_pq : decode_hlg;
   const Color signal =
-      apply_matrix(bt2020_yuv_to_rgb, {(codes[0] - 64) / 876, (codes[1] - 512) / 896, (codes[2] - 512) / 896});
-  const Color nits = apply_matrix(
-      bt2020_to_bt709, decode(transform_components(signal, [](double value) { return std::clamp(value, 0.0, 1.0); })));
+      apply_matrix(input.yuv_to_rgb, {(codes[0] - 64) / 876, (codes[1] - 512) / 896, (codes[2] - 512) / 896});
+  const Color nits =
+      apply_matrix(input.primaries_to_bt709,
+                   decode(transform_components(signal, [](double value) { return std::clamp(value, 0.0, 1.0); })));
   // One gain for all components preserves the hue.
   const double peak = std::ranges::max(nits) / reference_white_nits;
   const double excess = (peak - knee) / (1 - knee);
@@ -81,12 +102,12 @@ class ColorTable {
     Int16x8 weights;
   };
 
-  explicit ColorTable(TransferFunction decode) {
+  explicit ColorTable(const InputColors& input) {
     std::vector<Color> nodes;
     for (unsigned index = 0; index < axis_size * axis_size * axis_size; ++index) {
       const std::array position{index % axis_size, index / axis_size % axis_size, index / axis_size / axis_size};
       nodes.push_back(
-          tone_map_color(transform_components(position, [](unsigned value) { return 1.0 * value * step; }), decode));
+          tone_map_color(transform_components(position, [](unsigned value) { return 1.0 * value * step; }), input));
     }
     for (std::size_t plane = 0; plane < planes_.size(); ++plane) {
       for (unsigned index = 0; index + axis_size * (axis_size + 1) < nodes.size(); ++index) {
@@ -146,10 +167,11 @@ class ColorTable {
   std::array<std::vector<std::int16_t>, 3> planes_;
 };
 
-template <TransferFunction Decode>
-const ColorTable& get_color_table() {
-  static const ColorTable table(Decode);
-  return table;
+const ColorTable& get_color_table(const InputColors& input) {
+  static std::mutex mutex;
+  static std::map<InputColors, ColorTable> tables;
+  const std::scoped_lock lock(mutex);
+  return tables.try_emplace(input, input).first->second;
 }
 
 /// Maps row `chroma_row` of the chroma planes and its two rows of luma. A chroma sample uses its upper left luma
@@ -184,8 +206,7 @@ void tone_map_rows(const ColorTable& table, const AVFrame& input, const AVFrame&
 }  // namespace
 
 Frame tone_map_frame(const AVFrame& frame) {
-  const ColorTable& table =
-      frame.color_trc == AVCOL_TRC_SMPTE2084 ? get_color_table<decode_pq>() : get_color_table<decode_hlg>();
+  const ColorTable& table = get_color_table(describe_colors(frame));
   Frame output = allocate_video_frame(frame.width, frame.height);
   for (int chroma_row = 0; chroma_row < frame.height / 2; ++chroma_row) {
     tone_map_rows(table, frame, *output, chroma_row);

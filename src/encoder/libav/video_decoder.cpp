@@ -3,6 +3,7 @@
 #include "encoder/libav/codec.hpp"
 #include "encoder/libav/settings.hpp"
 #include "media/container/codec_string.hpp"
+#include "media/container/hdr_metadata.hpp"
 #include "media/media_limits.hpp"
 
 namespace playhead {
@@ -217,6 +218,9 @@ void VideoDecoder::send_packet(const AVPacket* packet) {
       }
       frame->sample_aspect_ratio = find_pixel_aspect(*frame);
       frame->color_trc = find_transfer(*frame);
+      if (is_high_dynamic_range(frame->color_trc) && !part_stream_) {
+        complete_hdr_labels(frame->colorspace, frame->color_primaries, initial_codec_);
+      }
       previous_frame_number_ = find_frame_number(*frame);
       if (previous_frame_number_) {
         frames_.push_back({std::move(frame), *previous_frame_number_, is_damaged});

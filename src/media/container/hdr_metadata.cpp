@@ -82,6 +82,16 @@ std::string encode_mastering_display_box(const AVMasteringDisplayMetadata& displ
 
 }  // namespace
 
+void complete_hdr_labels(AVColorSpace& matrix, AVColorPrimaries& primaries, const AVCodecParameters& container) {
+  // The labels of a container that states SDR describe another picture.
+  if (is_high_dynamic_range(container.color_trc)) {
+    matrix = matrix == AVCOL_SPC_UNSPECIFIED ? container.color_space : matrix;
+    primaries = primaries == AVCOL_PRI_UNSPECIFIED ? container.color_primaries : primaries;
+  }
+  matrix = matrix == AVCOL_SPC_UNSPECIFIED ? AVCOL_SPC_BT2020_NCL : matrix;
+  primaries = primaries == AVCOL_PRI_UNSPECIFIED ? AVCOL_PRI_BT2020 : primaries;
+}
+
 void correct_dolby_vision_record(AVStream& stream, const SourceLayout& layout) {
   if (layout.undeclared_dolby_vision_level > 0 || layout.has_false_dolby_vision_record) {
     const DolbyVisionRecord record{.dv_version_major = 1,

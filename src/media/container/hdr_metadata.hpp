@@ -10,6 +10,9 @@ namespace playhead {
 
 // What an init segment and a playlist state about HDR video, beyond its transfer function.
 
+/// Replaces those of an HDR bitstream's labels that are unspecified with the container's, or else with BT.2020.
+void complete_hdr_labels(AVColorSpace& matrix, AVColorPrimaries& primaries, const AVCodecParameters& container);
+
 /// Gives the video `stream` the Dolby Vision record that its container lacks, or voids a false one, as `layout` states.
 void correct_dolby_vision_record(AVStream& stream, const SourceLayout& layout);
 

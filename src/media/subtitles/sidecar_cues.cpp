@@ -155,17 +155,47 @@ std::string extract_webvtt_cues(std::string_view text) {
   return cues;
 }
 
+/// Returns `content` with a byte order mark if it is UTF-16, in which every second byte of the timestamps is NUL.
+std::string add_utf16_mark(std::string_view content) {
+  constexpr std::size_t sample_size = 4 << 10;
+  const std::string_view sample = content.substr(0, sample_size);
+  std::array<std::size_t, 2> null_counts{};
+  for (std::size_t offset = 0; offset < sample.size(); ++offset) {
+    null_counts.at(offset % 2) += sample[offset] == '\0' ? 1 : 0;
+  }
+  const auto [low_count, high_count] = std::ranges::minmax(null_counts);
+  if (8 * high_count <= sample.size() || 8 * low_count > high_count || content.starts_with("\xFF\xFE") ||
+      content.starts_with("\xFE\xFF")) {
+    return std::string(content);
+  }
+  return std::string(null_counts[1] > null_counts[0] ? "\xFF\xFE" : "\xFE\xFF").append(content);
+}
+
 /// Returns the UTF-8 subtitle file `content` in a form that libavformat recognizes and reads to its end.
 std::string normalize_subtitle_file(std::string_view content) {
-  const std::string text = normalize_line_endings(remove_null_characters(content));
   constexpr std::size_t maximum_preamble_size = 4 << 10;
   constexpr std::string_view byte_order_mark = "\uFEFF";
-  const std::string start = boost::trim_left_copy(
-      text.substr(text.starts_with(byte_order_mark) ? byte_order_mark.size() : 0, maximum_preamble_size));
+  while (content.starts_with(byte_order_mark)) {
+    content.remove_prefix(byte_order_mark.size());
+  }
+  std::string text = boost::trim_left_copy(normalize_line_endings(remove_null_characters(content)));
+  const std::string start = text.substr(0, maximum_preamble_size);
   if (start.starts_with("WEBVTT")) {
     return extract_webvtt_cues(text);
   }
-  return start.starts_with('<') && boost::icontains(start, "<sami") ? "<SAMI>" + text : text;
+  if (start.starts_with('<') && boost::icontains(start, "<sami")) {
+    return "<SAMI>" + text;
+  }
+  // The probes of ASS and SubRip accept nothing before the first section, or before the first cue's number.
+  static const std::regex first_line_pattern(
+      R"((?:^|\n)[ \t]{0,9}((\[Script Info\])|-?\d{1,9}:\d\d?:\d\d?[,.]\d{1,9} --> ))");
+  static const std::regex microdvd_rate_pattern(R"(^\{[01]\}\{[01]\}\d{1,3}(,)\d{1,9} {0,9}\n)");
+  if (std::smatch match; std::regex_search(start, match, first_line_pattern)) {
+    text.replace(0, match.position(1), match[2].matched ? "" : "1\n");
+  } else if (std::regex_search(start, match, microdvd_rate_pattern)) {
+    text.at(match.position(1)) = '.';
+  }
+  return text;
 }
 
 /// Returns the SYNC tag of a SAMI event, and then each of its paragraphs.
@@ -327,7 +357,8 @@ std::shared_ptr<const SidecarCues::ParsedTrack> SidecarCues::parse_track(const S
   } else if (content.view().starts_with(pgs_signature)) {
     parsed->read_file(content.view(), layout_.frames_per_second);
   } else {
-    parsed->read_file(normalize_subtitle_file(convert_to_utf8(remove_trailing_garbage(content.view()), language)),
+    const std::string text = add_utf16_mark(content.view());
+    parsed->read_file(normalize_subtitle_file(convert_to_utf8(remove_trailing_garbage(text), language)),
                       layout_.frames_per_second);
   }
   return parsed;

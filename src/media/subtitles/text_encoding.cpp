@@ -303,11 +303,14 @@ bool is_mostly_utf8(const icu::UnicodeString& decoded_as_utf8) {
 std::string convert_to_utf8(std::string_view text, std::string_view language) {
   const icu::UnicodeString decoded = decode_text(text, "UTF-8");
   std::string utf8;
-  const bool is_valid = decoded.toUTF8String(utf8) == text;
+  if (decoded.toUTF8String(utf8) == text || is_mostly_utf8(decoded)) {
+    return utf8;
+  }
+  // The detector would believe a false mark.
+  constexpr std::string_view utf8_mark = "\uFEFF";
+  text.remove_prefix(text.starts_with(utf8_mark) ? utf8_mark.size() : 0);
   std::string converted;
-  return is_valid || is_mostly_utf8(decoded)
-             ? utf8
-             : decode_text(text, correct_latin_encoding(text, choose_encoding(text, language))).toUTF8String(converted);
+  return decode_text(text, correct_latin_encoding(text, choose_encoding(text, language))).toUTF8String(converted);
 }
 
 }  // namespace playhead

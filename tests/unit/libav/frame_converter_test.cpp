@@ -71,6 +71,16 @@ TEST(FrameConverterTest, ReducingTheDepthGivesTheSamplesOfLibswscale) {
   });
 }
 
+TEST(FrameConverterTest, ToneMappingFollowsTheMatrixAndThePrimaries) {
+  // Red at 40% of PQ's signal is 32 nits, which is below the knee. These are its codes with the matrix of BT.709.
+  const Frame input = make_ten_bit_frame(AVCOL_TRC_SMPTE2084, [](int plane) { return Codes{138, 471, 691}.at(plane); });
+  input->color_primaries = AVCOL_PRI_BT709;
+  const Frame output = convert_frame(*input);
+  const double red = std::pow(32.4 / 203, 1 / 2.4);
+  EXPECT_NEAR(output->data[0][0], 16 + 219 * 0.2126 * red, 2);
+  EXPECT_NEAR(output->data[2][0], 128 + 224 * 0.5 * red, 2);
+}
+
 /// Interpolates the outputs for the eight surrounding colours whose codes are multiples of the table's step.
 double interpolate_grid_colors(const Codes& codes, int output_plane) {
   constexpr int step = 16;

@@ -313,6 +313,27 @@ TEST(SubtitlesTest, EveryKindOfLineEndingGivesTheSameCues) {
   }
 }
 
+TEST(SubtitlesTest, AnIrregularStartOfAFileLosesNoCue) {
+  const std::string cue = "00:00:00,100 --> 00:00:00,500\nD\u00E9j\u00E0 vu\n";
+  const std::string legacy_cue = "1\n00:00:00,100 --> 00:00:00,500\nD\xE9j\xE0 vu\n";
+  std::string utf16;
+  for (const char character : legacy_cue) {
+    utf16 += {'\0', character};
+  }
+  for (const std::string& text :
+       {" \n1\n" + cue, "Subtitles by someone\n\n1\n" + cue, cue, "\uFEFF\uFEFF1\n" + cue, "\uFEFF" + legacy_cue, utf16,
+        utf16.substr(1) + '\0',
+        "; A comment\n" + ass_header + "Dialogue: 0,0:00:00.10,0:00:00.50,,,0,0,0,,D\u00E9j\u00E0 vu\n"}) {
+    EXPECT_EQ(encode_file_cues("film.srt", text).at(0), "00:00:00.100 --> 00:00:00.500\nD\u00E9j\u00E0 vu\n\n")
+        << testing::PrintToString(text);
+  }
+}
+
+TEST(SubtitlesTest, TheFrameRateOfMicroDvdMayHaveADecimalComma) {
+  EXPECT_EQ(encode_file_cues("film.sub", "{1}{1}12,5\n{5}{10}One\n{15}{20}Two\n").at(0),
+            "00:00:00.400 --> 00:00:00.800\nOne\n\n00:00:01.200 --> 00:00:01.600\nTwo\n\n");
+}
+
 TEST(SubtitlesTest, NullBytesInAFileLoseNoCue) {
   for (const auto& [file_name, text] : std::map<std::string, std::string>{
            {"film.vtt", "WEBVTT\n\n00:00.100 --> 00:00.500\nOne\n\n00:01.000 --> 00:01.500\nTwo\n"},

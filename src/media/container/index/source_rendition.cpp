@@ -92,16 +92,12 @@ PictureFormat describe_picture(const AVStream& stream, const AVCodecContext& dec
     return format;
   }
   // A decoder forgets the container's labels if the bitstream has none.
-  const AVCodecParameters& container = *stream.codecpar;
-  format.transfer = resolve_transfer(decoder.color_trc, container.color_trc);
-  if (!is_high_dynamic_range(decoder.color_trc) && is_high_dynamic_range(container.color_trc) &&
-      format.transfer == container.color_trc) {
-    format.matrix = format.matrix == AVCOL_SPC_UNSPECIFIED ? container.color_space : format.matrix;
-    format.primaries = format.primaries == AVCOL_PRI_UNSPECIFIED ? container.color_primaries : format.primaries;
-  }
-  if (is_high_dynamic_range(static_cast<AVColorTransferCharacteristic>(format.transfer))) {
-    format.matrix = format.matrix == AVCOL_SPC_UNSPECIFIED ? AVCOL_SPC_BT2020_NCL : format.matrix;
-    format.primaries = format.primaries == AVCOL_PRI_UNSPECIFIED ? AVCOL_PRI_BT2020 : format.primaries;
+  if (const auto transfer = resolve_transfer(decoder.color_trc, stream.codecpar->color_trc);
+      is_high_dynamic_range(transfer)) {
+    AVColorSpace matrix = decoder.colorspace;
+    AVColorPrimaries primaries = decoder.color_primaries;
+    complete_hdr_labels(matrix, primaries, *stream.codecpar);
+    std::tie(format.matrix, format.primaries, format.transfer) = std::tuple(matrix, primaries, transfer);
     return format;
   }
   const bool is_wide_gamut = format.primaries == AVCOL_PRI_BT2020 || format.primaries == AVCOL_PRI_SMPTE432;
