@@ -247,16 +247,22 @@ AVColorTransferCharacteristic VideoDecoder::find_transfer(const AVFrame& frame) 
 AVRational VideoDecoder::find_pixel_aspect(const AVFrame& frame) const {
   // A header may state the size before cropping.
   constexpr int macroblock_size = 16;
-  const bool has_initial_size = std::abs(frame.width - initial_codec_.width) < macroblock_size &&
-                                std::abs(frame.height - initial_codec_.height) < macroblock_size;
+  const auto has_header_size = [&](int height) {
+    return std::abs(frame.width - initial_codec_.width) < macroblock_size &&
+           std::abs(height - initial_codec_.height) < macroblock_size;
+  };
+  const bool has_initial_size = has_header_size(frame.height);
+  // libavcodec outputs each field of HEVC as a frame, while mkvmerge states the height of both.
+  const bool is_field = initial_codec_.codec_id == AV_CODEC_ID_HEVC && is_interlaced(frame) && !has_initial_size &&
+                        has_header_size(2 * frame.height);
   for (const AVRational ratio :
-       {has_initial_size ? stream_.sample_aspect_ratio : AVRational(), frame.sample_aspect_ratio,
+       {has_initial_size || is_field ? stream_.sample_aspect_ratio : AVRational(), frame.sample_aspect_ratio,
         stream_.sample_aspect_ratio, initial_codec_.sample_aspect_ratio}) {
     if (ratio.num > 0 && ratio.den > 0) {
-      return ratio;
+      return av_div_q(ratio, {is_field ? 2 : 1, 1});
     }
   }
-  return {1, 1};
+  return {1, is_field ? 2 : 1};
 }
 
 /// Returns nothing for the frames that precede the first one with a timestamp.

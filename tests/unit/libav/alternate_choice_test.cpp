@@ -44,7 +44,9 @@ TEST_F(AlternateChoiceTest, TheFramesOverrideTheChannelsOfAnMp4SampleEntry) {
 
 TEST_F(AlternateChoiceTest, SurroundSoundThatBeginsAfterTheProbeOfMpegTsIsOffered) {
   for (const std::string codec : {"dca", "truehd", "pcm_bluray"}) {
-    const IndexedFilm film(generate_film("film.m2ts", 3, "-muxrate 60M -ac 6 -c:a " + codec, "-itsoffset 1.5"));
+    const IndexedFilm film(generate_film(
+        "film.m2ts", 3, "-b:v 60M -minrate 60M -maxrate 60M -bufsize 20M -x264-params nal-hrd=cbr -ac 6 -c:a " + codec,
+        "-itsoffset 1.5"));
     EXPECT_THAT(list_alternates(film), ElementsAre("audio-0-surround")) << codec;
   }
 }

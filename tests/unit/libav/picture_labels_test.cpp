@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include <gmock/gmock.h>
 
 #include "media/release/release_format.hpp"
@@ -56,6 +58,16 @@ TEST_F(PictureLabelsTest, AnSdrLabelOfTheBitstreamOverridesTheContainers) {
   EXPECT_TRUE(transcode_film("cued.mkv") == transcode_film("film.mkv"));
   EXPECT_EQ(index_film("cued.mkv").get_rendition(source_rendition).video_range, VideoRange::sdr);
   EXPECT_EQ(describe_release(index_film("uncued.mkv")).hdr, "");
+}
+
+TEST_F(PictureLabelsTest, AFieldOfHevcFillsTheFrameThatMkvmergeStates) {
+  workspace.generate_film({"film.hevc",
+                           "-c:v libx265 -preset ultrafast -x265-params log-level=none:pools=2:interlace=tff", "-an",
+                           "25", "setfield=tff,separatefields,setsar=1", 1});
+  workspace.run_command("mkvmerge -q -o film.mkv film.hevc");
+  std::vector<int> expected(25);
+  std::iota(expected.begin(), expected.end(), 0);
+  EXPECT_EQ(workspace.decode_barcodes(transcode_film("film.mkv")), expected);
 }
 
 }  // namespace

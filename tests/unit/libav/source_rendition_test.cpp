@@ -161,6 +161,25 @@ TEST(SourceBitRateTest, ASilentSampleOfLosslessAudioCountsNoMoreThanALoudOne) {
               0.1 * expected_rate);
 }
 
+TEST(SourceBitRateTest, AudioWithAVariableRateOrLongFramesIsSampledAfterItsSilentStart) {
+  const FilmWorkspace workspace;
+  workspace.generate_film({"video.mkv", "-c:v libx264 -preset ultrafast -g 24 -sc_threshold 0 -b:v 3M", "-an", "24",
+                           "noise=alls=20:allf=t", 36});
+  const double expected_rate =
+      8.0 * static_cast<double>(std::filesystem::file_size(workspace.get_path("video.mkv"))) / 36;
+  for (const std::string codec :
+       {"libvorbis -q:a 8", "alac -sample_fmt s32p", "tta -sample_fmt s32", "tta -sample_fmt s16"}) {
+    workspace.run_command(
+        "ffmpeg -v error -y -i video.mkv -f lavfi -i \"aevalsrc='gte(t,6)*(random(0)-0.5)':c=5.1:s=48000:d=36\" "
+        "-c:v copy -c:a " +
+        codec + " film.mkv");
+    const IndexedFilm film(workspace.get_path("film.mkv"));
+    EXPECT_NEAR(static_cast<double>(film.media.info.get_rendition(source_rendition).bits_per_second), expected_rate,
+                0.1 * expected_rate)
+        << codec;
+  }
+}
+
 /// An MP4 index has only decoding times, whose distance from the presentation times varies with the frame rate.
 TEST(VariableRateSourceTest, HoldsEachFrameOnceIfTheIndexMisplacesKeyframes) {
   for (const std::string filter : {"select='lt(t,4)+not(mod(n,3))'", "select='gt(t,4)+not(mod(n,3))'"}) {

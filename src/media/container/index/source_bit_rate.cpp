@@ -16,10 +16,11 @@ constexpr double sample_duration_s = 2;
 constexpr std::int64_t maximum_sample_size = 1 << 20;
 /// Above this share of the file, an error in the audio's rate matters, so it is sampled at several positions.
 constexpr double maximum_coarsely_rated_share = 0.3;
-/// It is also sampled if lossless audio could take this much more of the file than it does at the film's start, which
-/// is often silent.
+/// It is also sampled if audio with a variable rate could take this much more of the file than it does at the film's
+/// start, which is often silent.
 constexpr double maximum_unseen_share = 0.1;
 constexpr double lossless_bit_rate_per_channel = 400e3;
+constexpr double vorbis_bit_rate_per_channel = 100e3;
 constexpr int sample_count = 6;
 /// The header of a Matroska block.
 constexpr int packet_overhead = 7;
@@ -110,15 +111,25 @@ std::vector<double> sample_cached_audio_bit_rates(Demuxer& demuxer) {
   return sample_audio_bit_rates(demuxer, {demuxer.get_start()});
 }
 
-/// Returns by how much the lossless audio streams may exceed their `rates`.
+/// Returns a typical rate of loud sound if that of `codec` follows its loudness closely, and otherwise 0.
+double estimate_loud_bit_rate(const AVCodecParameters& codec) {
+  if (codec.codec_id == AV_CODEC_ID_VORBIS) {
+    return vorbis_bit_rate_per_channel * codec.ch_layout.nb_channels;
+  }
+  const AVCodecDescriptor* descriptor = avcodec_descriptor_get(codec.codec_id);
+  if (descriptor == nullptr || (descriptor->props & AV_CODEC_PROP_LOSSLESS) == 0) {
+    return 0;
+  }
+  // ALAC stores the bits below the first 16 as they are, even in silence.
+  const int raw_bit_count = codec.codec_id == AV_CODEC_ID_ALAC ? std::max(codec.bits_per_coded_sample - 16, 0) : 0;
+  return (lossless_bit_rate_per_channel + 1.0 * raw_bit_count * codec.sample_rate) * codec.ch_layout.nb_channels;
+}
+
+/// Returns by how much the audio streams may exceed their `rates`.
 double estimate_unseen_bit_rate(const Demuxer& demuxer, const std::vector<double>& rates) {
   double sum = 0;
   for (const AVStream* stream : demuxer.get_streams()) {
-    const AVCodecParameters& codec = *stream->codecpar;
-    if (const AVCodecDescriptor* descriptor = avcodec_descriptor_get(codec.codec_id);
-        descriptor != nullptr && (descriptor->props & AV_CODEC_PROP_LOSSLESS) != 0) {
-      sum += std::max(lossless_bit_rate_per_channel * codec.ch_layout.nb_channels - rates[stream->index], 0.0);
-    }
+    sum += std::max(estimate_loud_bit_rate(*stream->codecpar) - rates[stream->index], 0.0);
   }
   return sum;
 }
