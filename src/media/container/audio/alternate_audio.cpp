@@ -178,14 +178,16 @@ std::vector<Packet> read_first_packets(Demuxer& demuxer, const SourceLayout& lay
     return read_next_audio_packets(demuxer, track.stream_index, window, maximum_lag_s);
   }
   // Only a Matroska muxer stretches a track, and an MPEG muxer can store the second packet far later.
+  // TrueHD decodes only from a major sync frame, which is repeated within 128 frames.
+  const bool is_truehd = demuxer.get_initial_stream(track.stream_index).codecpar->codec_id == AV_CODEC_ID_TRUEHD;
+  const std::size_t packet_count = is_truehd ? 128 : 1;
   std::vector<Packet> packets;
-  while (Packet packet = demuxer.read_packet()) {
+  while (Packet packet = packets.size() < packet_count ? demuxer.read_packet() : nullptr) {
     if (get_packet_time_s(*packet) > window.end_s + maximum_lag_s) {
       break;
     }
     if (packet->stream_index == track.stream_index && packet->size > 0) {
       packets.push_back(std::move(packet));
-      break;
     }
   }
   return packets;
