@@ -621,6 +621,7 @@ paths:
         default: *error
     post:
       summary: Restore one exported entry
+      description: 'With `"adopt_edits": true` added to the entry, a film that this fleet has added by itself and not edited gets its edits.'
       security: *admin
       requestBody: {required: true, content: {application/json: {schema: {type: object}}}}
       responses:
@@ -1051,6 +1052,7 @@ paths:
       security: *admin
       parameters:
         - {name: after, in: query, description: The `next` of the previous page., schema: {type: string}}
+        - {name: skip_failures, in: query, description: "Names an unreadable shard in `failures`, instead of failing.", schema: {type: boolean}}
       responses:
         "200":
           description: A page may be empty. The last has no `next`.
@@ -1063,6 +1065,7 @@ paths:
                   entries:
                     type: array
                     items: {type: object, required: [fields], properties: {key: {type: string}, fields: {type: string}}}
+                  failures: {type: array, items: {type: string}}
                   next: {type: [string, "null"]}
         default: *error
     post:

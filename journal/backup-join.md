@@ -9,8 +9,9 @@ A nightly job runs whatever state the fleet is in, so the first backup after a d
 | Keep generations of the lists | The operator must find the last good one, and loses what came after it |
 | Join the lists by the fleet's own rules | Chosen. All three are CRDTs already, and a restore is the same join, so a backup followed by a restore gives at least what the restore alone would |
 
-The catalogue's join is the function that a restore uses, so another fleet's entry counts only if the two share an addition. That leaves one
-case: a rebuilt fleet whose operator has added every film again by hand replaces the backup's edits, as a restore into it would ignore them.
+The catalogue's join is the function that a restore uses, so another fleet's entry counts only if the two share an addition. That
+lost the edits of a film that a scheduled `add` had brought to the new fleet first, as a tester showed. So both commands now copy the title and the
+metadata into such an addition, with the earliest timestamp that follows it, which any real edit overrides. `catalogue restore` does not.
 
 A torrent is not part of an entry, which has only its digest. The joined line takes the torrent of the side whose digests the join has
 kept, and the other side's metainfo if it has none.

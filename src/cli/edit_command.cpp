@@ -4,6 +4,7 @@
 #include "cli/commands.hpp"
 #include "core/error.hpp"
 #include "core/file.hpp"
+#include "edge/admin/poster_api.hpp"
 #include "import/nfo_reader.hpp"
 
 namespace playhead {
@@ -59,15 +60,17 @@ void edit_film(const ApiCommand& command) {
   if (patch.empty() && !command.has_argument("--poster") && !command.has_argument("--reset-poster")) {
     throw CLI::RequiredError("an option that changes the film");
   }
+  const std::string poster = command.has_argument("--poster") ? read_file(command.get_argument("--poster")) : "";
+  if (command.has_argument("--poster")) {
+    // A refused command must not have applied the patch.
+    validate_poster(poster);
+  }
   Json film;
   if (!patch.empty()) {
     film = command.call_api({"PATCH", path, {}, dump_json(patch)});
   }
   if (command.has_argument("--poster")) {
-    film = command.call_api({"PUT",
-                             path + "/poster",
-                             {{"Content-Type", "application/octet-stream"}},
-                             read_file(command.get_argument("--poster"))});
+    film = command.call_api({"PUT", path + "/poster", {{"Content-Type", "application/octet-stream"}}, poster});
   } else if (command.has_argument("--reset-poster")) {
     film = command.call_api({"DELETE", path + "/poster"});
   }

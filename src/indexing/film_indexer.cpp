@@ -1,6 +1,7 @@
 #include "indexing/film_indexer.hpp"
 
 #include "catalogue/catalogue_maintenance.hpp"
+#include "catalogue/film_metadata_view.hpp"
 #include "coordination/ownership.hpp"
 #include "coordination/publication.hpp"
 #include "core/exponential_backoff.hpp"
@@ -17,6 +18,17 @@ constexpr Duration second_attempt_poll_timeout = 10s;
 constexpr Duration rebuild_lifetime = 1min;
 /// A change of membership ranks the fleet for each unindexed film, so changes are batched for this long per film.
 constexpr Duration ranking_delay_per_film = 500us;
+
+/// An edit before the torrent's metadata had arrived could not know the episode.
+void complete_episode(FilmRecord& record, const FilmMetadata& indexed) {
+  FilmMetadata edited = get_film_metadata(record);
+  if (record.is_new() && record.upload_digest.empty() && !edited.episode && indexed.is_episode()) {
+    edited.series = edited.series.empty() ? indexed.series : edited.series;
+    edited.season = edited.season ? edited.season : indexed.season;
+    edited.episode = indexed.episode;
+    record.metadata = std::move(edited);
+  }
+}
 
 }  // namespace
 
@@ -248,6 +260,7 @@ Task<> FilmIndexer::record_outcome(FilmId film, FilmRecord outcome, std::optiona
           outcome.metadata != parse_title_metadata(record.title)) {
         record.metadata = outcome.metadata;
       }
+      complete_episode(record, outcome.metadata.value_or(FilmMetadata()));
       record.source = outcome.source;
       record.is_file_undecided = record.is_source_undecided = false;
       record.previous_profile = {};

@@ -90,6 +90,31 @@ void validate_members(const FilmEntry& entry) {
   }
 }
 
+/// Gives a film that has been added anew after the loss of its fleet the edits that `exported` has, in the groups that
+/// no operator has edited since. Any later edit overrides them. Returns whether `entry` has changed.
+bool adopt_edits(FilmEntry& entry, const FilmEntry& exported) {
+  Addition* const current = entry.find_current_addition();
+  const Addition* const edited = exported.find_current_addition();
+  const auto is_removal = [](const Addition& addition) {
+    return !addition.is_live() && !is_unfinished_upload(&addition);
+  };
+  if (entry.fleet_id == exported.fleet_id || current == nullptr || edited == nullptr ||
+      std::ranges::any_of(std::views::values(entry.additions), is_removal)) {
+    return false;
+  }
+  const auto has_edit = [](const Addition& addition, const char* group) {
+    return addition.groups.contains(group) && addition.groups.at(group).written_at > addition.added_at;
+  };
+  bool has_changed = false;
+  for (const char* group : {"operator_title", "metadata"}) {
+    if (has_edit(*edited, group) && !has_edit(*current, group)) {
+      current->groups[group] = {current->added_at + 1, edited->groups.at(group).value};
+      has_changed = true;
+    }
+  }
+  return has_changed;
+}
+
 ExportedFilm parse_exported_film(const Json& entry) {
   try {
     if (!entry.at("version").is_number_integer() || entry.at("version") < 1 || entry.at("version") > export_version) {
@@ -178,6 +203,7 @@ Json join_exported_films(const Json& current, const Json& previous) {
   const auto earlier = previous.get<ExportedFilm>();
   const FilmEntry current_entry = joined.entry.value();
   joined.entry = join_exported_entry(current_entry, earlier.entry.value());
+  adopt_edits(*joined.entry, *earlier.entry);
   const std::shared_ptr<const FilmRecord> record = derive_record(joined.film, *joined.entry);
   if (!record) {
     return ExportedFilm{.film = joined.film, .entry = joined.entry};
@@ -222,6 +248,11 @@ Task<Json> restore_catalogue_entry(Catalogue& catalogue, Json entry) {
   const ExportedFilm exported = parse_exported_film(entry);
   const bool is_written = co_await catalogue.restore_film(
       exported.film, *exported.entry, exported.record ? std::optional(exported.get_torrent()) : std::nullopt);
+  if (const auto known = catalogue.find_entry(exported.film); known && entry.contains("adopt_edits")) {
+    if (FilmEntry adopted = *known; adopt_edits(adopted, *exported.entry)) {
+      co_await catalogue.restore_film(exported.film, adopted, std::nullopt);
+    }
+  }
   const std::shared_ptr<const FilmSummary> current = catalogue.find_summary(exported.film);
   Json reply{{"film_id", exported.film}, {"restored", is_written}, {"is_removed", exported.record && !current}};
   if (current && !current->poster_digest.empty()) {

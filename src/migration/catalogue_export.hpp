@@ -14,6 +14,9 @@ Task<Json> export_catalogue_page(Catalogue& catalogue, FilmId after, bool skips_
 /// Restores one entry of an export of any release. Returns {"film_id", "restored": whether the durable catalogue lacked
 /// any of it, "is_removed": whether the entry is a film that has been removed since, and so stays removed}, and the
 /// "poster_digest" of a film whose poster is replaced. Throws ErrorCode::bad_request.
+///
+/// With the member "adopt_edits", a film that this fleet has added by itself gets the entry's title and metadata,
+/// unless it has edits of its own.
 Task<Json> restore_catalogue_entry(Catalogue& catalogue, Json entry);
 
 /// Returns the join of two exported entries of one film, in the fleet of `current`. It has metainfo if either has.

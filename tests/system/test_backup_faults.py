@@ -20,3 +20,21 @@ def test_a_backup_continues_while_the_members_state_is_unavailable(environment, 
 
     assert result.returncode == 1 and "the members' state is not current" in result.stderr
     assert film_id in (backup / "catalogue.jsonl").read_text()
+
+
+def test_a_backup_has_all_of_the_members_state_that_can_be_read(environment, tmp_path):
+    cluster, backup = environment.start_cluster(5), tmp_path / "backup"
+    host = cluster.hosts[0]
+    film = make_synthetic_film(tmp_path / "Film.mkv", duration_s=600, size_bytes=4_000_000)
+    path = "/v1/me/films/" + get_output(run_on_host(host, "add", film.path)).strip()
+    headers = [{"Authorization": f"Bearer {host.make_token('viewer', '--member', f'm{n}')}"} for n in range(12)]
+    for own_headers in headers:
+        host.call_api("PUT", path, headers=own_headers, json={"position_s": 77})
+    for lost in cluster.hosts[2:]:
+        lost.kill()
+    wait_until(lambda: len(host.list_events("host_lost")) >= 3, "the loss of three hosts")
+    readable_count = sum(host.send_request("GET", path, None, headers=own_headers).ok for own_headers in headers)
+
+    run_on_host(host, "backup", backup, "--timeout", "2")
+
+    assert (backup / "members.jsonl").read_text().count("position/") >= readable_count > 0

@@ -286,3 +286,34 @@ def test_a_removed_film_with_a_member_of_the_wrong_type_is_invalid(environment, 
     invalid_entry = json.loads(json.dumps(entry).replace('"title": "Con Air (1997)"', '"title": 1997'))
     assert invalid_entry != entry
     assert environment.start_host().send_request("POST", "/v1/catalogue", json=invalid_entry).status_code == 400
+
+
+@pytest.mark.parametrize("has_nightly_backup", [False, True])
+def test_a_film_that_was_added_before_the_restore_gets_its_edits(
+    environment, host, video, tmp_path, has_nightly_backup
+):
+    write_tree(tmp_path, {"films/A.mkv": video, "poster.png": PNG})
+    film_id = run_checked(host, "add", tmp_path / "films")
+    run_checked(host, "edit", film_id, "--title", "Old", "--synopsis", "Plot", "--poster", tmp_path / "poster.png")
+    run_checked(host, "backup", tmp_path / "backup")
+    new_host = environment.start_host()
+    run_checked(new_host, "add", tmp_path / "films")
+    if has_nightly_backup:
+        run_checked(new_host, "backup", tmp_path / "backup")
+    run_checked(new_host, "rename", film_id, "New")
+
+    run_checked(new_host, "restore", tmp_path / "backup")
+
+    film = list_films(new_host)["New"]
+    assert film["synopsis"] == "Plot" and new_host.send_request("GET", film["poster_url"]).content == PNG
+
+
+def test_the_films_that_were_kept_are_restored_before_others_are_listed(environment, host, film_id, tmp_path):
+    for number in range(8):
+        run_checked(host, "add", f"magnet:?xt=urn:btih:{number + 1:040x}")
+    run_checked(host, "backup", tmp_path / "backup")
+    new_host = environment.start_host()
+    with closing(MeteredRelay(new_host.address, 1_000_000)) as relay:
+        environment.start_process(make_command(new_host, relay.url, tmp_path / "log", "restore", tmp_path / "backup"))
+        wait_until(relay.is_paused, "a part of the film")
+        assert [film["film_id"] for film in list_films(new_host).values()] == [film_id]

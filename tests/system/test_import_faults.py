@@ -6,16 +6,18 @@ import math
 import shutil
 from contextlib import closing, contextmanager
 
+import libtorrent
 import pytest
 
 from harness import make_synthetic_film, run_command, wait_until
 from harness.commands import get_output, run_on_host
-from harness.disk_faults import get_source
+from harness.disk_faults import get_source, list_chunk_files
 from harness.local_films import list_films, make_command, read_film_files, vary_film, write_tree
 from harness.relay import MeteredRelay
 from harness.seeders import write_torrent
 
 MIB = 1 << 20
+SUBTITLES = b"1\n00:00:01,000 --> 00:00:02,000\nHello\n"
 
 
 @pytest.fixture(autouse=True)
@@ -171,11 +173,71 @@ def test_an_indexed_upload_is_not_ready_until_it_is_whole(host, large_path):
 
 
 def test_another_video_does_not_take_back_the_release_of_a_torrent(host, video, tmp_path):
-    files = {"A.txt": b"a", "Film.mkv": vary_film(video, 1), "z.txt": b"zz"}
-    film_id = host.post_torrent(write_torrent(write_tree(tmp_path / "Release", files), piece_size=1 << 16))
+    files = {"Film.mkv": vary_film(video, 1), "z.txt": b"zz"}
+    content, piece_size = b"".join(files.values()), 1 << 16
+    pieces = [
+        hashlib.sha1(content[start : start + piece_size]).digest() for start in range(0, len(content), piece_size)
+    ]
+    entries = [{"path": [name], "length": len(data)} for name, data in files.items()]
+    info = {"name": "Release", "piece length": piece_size, "pieces": b"".join(pieces), "files": entries}
+    (tmp_path / "Release.torrent").write_bytes(libtorrent.bencode({"info": info}))
+    write_tree(tmp_path / "Release", files)
+    film_id = host.post_torrent(tmp_path / "Release.torrent")
     run_checked(host, "release", film_id)
     assert (
         run_checked(host, "add", write_tree(tmp_path / "Other", files | {"Film.mkv": vary_film(video, 2)})) != film_id
     )
     assert host.call_api("GET", f"/v1/films/{film_id}")["is_released"]
     assert run_checked(host, "add", tmp_path / "Release") == film_id
+
+
+def test_files_are_found_by_content_and_a_changed_one_holds_up_no_other(host, video, tmp_path):
+    english, french, german = (SUBTITLES.replace(b"Hello", text) for text in (b"Hello", b"Salut", b"Hallo"))
+    files = {"A.mkv": video, "A.en.srt": english, "A.fr.srt": french, "A.de.srt": german}
+    film_id = run_checked(host, "add", write_tree(tmp_path / "films", files))
+    host.stop()
+    for path in list_chunk_files([host]):
+        path.unlink()
+    host.start()
+    write_tree(tmp_path / "films", {"A.en.srt": french, "A.fr.srt": english, "A.de.srt": german + b"!"})
+
+    result = run_on_host(host, "add", tmp_path / "films")
+
+    assert result.returncode == 2 and "A.de.srt is needed" in result.stderr
+    listed = host.call_api("GET", f"/v1/films/{film_id}/files")["files"]
+    assert [file["path"] for file in listed if not file["is_stored"]] == ["A/A.de.srt"]
+
+
+def test_an_unreadable_subtitle_file_beside_a_named_video_is_reported(host, video, tmp_path):
+    directory = write_tree(tmp_path / "films", {"A.mkv": video, "A.en.srt": SUBTITLES})
+    (directory / "A.en.srt").chmod(0)
+    command = make_command(host, host.url, tmp_path / "add.log", "add", directory / "A.mkv")
+    command.spawn()
+    assert command.wait_for_exit() == 2 and "A.en.srt: it cannot be read" in command.read_log()
+
+
+def test_an_edit_with_an_invalid_poster_changes_nothing(host, tmp_path):
+    film_id = run_checked(host, "add", "magnet:?dn=Old&xt=urn:btih:" + "ab" * 20)
+    poster = write_tree(tmp_path, {"poster.gif": b"GIF89a"}) / "poster.gif"
+    assert run_on_host(host, "edit", film_id, "--title", "New", "--poster", poster).returncode == 2
+    assert list(list_films(host)) == ["Old"]
+
+
+def test_an_episode_that_is_edited_before_its_metadata_arrives_has_its_number(host, video, tmp_path):
+    files = {f"Harbor.S01E0{number}.mkv": vary_film(video, number) for number in (1, 2)}
+    torrent_path = write_torrent(write_tree(tmp_path / "Harbor.S01", files))
+    info_hash = libtorrent.torrent_info(str(torrent_path)).info_hash()
+    film_id = run_checked(host, "add", f"magnet:?dn=Pack&xt=urn:btih:{info_hash}")
+    run_checked(host, "edit", film_id, "--synopsis", "Plot")
+
+    run_checked(host, "add", torrent_path, tmp_path / "Harbor.S01")
+
+    film = host.wait_until_indexed(film_id)
+    assert (film["synopsis"], film.get("series"), film.get("episode")) == ("Plot", "Harbor", 1)
+
+
+@pytest.mark.xfail(strict=True, reason="a film's id is the hash of all its files")
+def test_a_subtitle_file_is_added_to_an_upload_under_its_id(host, video, tmp_path):
+    film_id = run_checked(host, "add", write_tree(tmp_path / "films", {"A.mkv": video}))
+    assert run_checked(host, "add", write_tree(tmp_path / "films", {"A.en.srt": SUBTITLES})) == film_id
+    assert "A.en.srt" in read_film_files(host, film_id)

@@ -18,6 +18,22 @@ constexpr std::size_t max_batch_size = 4 << 20;
 /// One film is verified while another is sent, and a disk still reads long runs.
 constexpr std::size_t concurrent_film_count = 4;
 
+/// Returns the indexes of the films that were kept, and those of the other lines.
+std::array<std::vector<std::size_t>, 2> partition_by_was_kept(const JsonLines& catalogue) {
+  std::array<std::vector<std::size_t>, 2> indexes;
+  for (std::size_t index = 0; index < catalogue.size(); ++index) {
+    const Json::json_pointer was_kept("/record/was_kept");
+    try {
+      const Json entry = catalogue.read_line(index);
+      indexes.at(entry.contains(was_kept) && entry.at(was_kept) == true ? 0 : 1).push_back(index);
+    } catch (const Error&) {
+      // Its restore reports the damage.
+      indexes[1].push_back(index);
+    }
+  }
+  return indexes;
+}
+
 class BackupRestorer {
  public:
   explicit BackupRestorer(const ApiCommand& command)
@@ -37,10 +53,13 @@ class BackupRestorer {
     restore_entries(BackupDirectory::members_name, "/v1/member-state");
     const JsonLines catalogue = open_list(BackupDirectory::catalogue_name);
     reporter_.add_pending_films(catalogue.size());
-    run_in_parallel(catalogue.size(), concurrent_film_count, [&](std::size_t index) {
-      restore_and_report(catalogue, index);
-      reporter_.count_finished_film();
-    });
+    // A listed film takes space at once, which the films that were kept need first.
+    for (const std::vector<std::size_t>& indexes : partition_by_was_kept(catalogue)) {
+      run_in_parallel(indexes.size(), concurrent_film_count, [&](std::size_t position) {
+        restore_and_report(catalogue, indexes[position]);
+        reporter_.count_finished_film();
+      });
+    }
     reporter_.print_result(fmt::format("{} films are kept and {} revocations apply; {} sent, {} failed",
                                        kept_count_.load(), revocation_count, format_bytes(sent_bytes_),
                                        failure_count_.load()));
@@ -106,7 +125,8 @@ class BackupRestorer {
   void restore_and_report(const JsonLines& catalogue, std::size_t index) {
     std::string name = fmt::format("entry {}", index + 1);
     try {
-      const Json entry = catalogue.read_line(index);
+      Json entry = catalogue.read_line(index);
+      entry["adopt_edits"] = true;
       const Json reply = client_.call_api({"POST", "/v1/catalogue", {}, dump_json(entry)});
       if (entry.at("record").is_null()) {
         return;

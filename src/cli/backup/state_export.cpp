@@ -71,11 +71,21 @@ Json join_shards(const Json& current, const Json& previous) {
 void export_members(const FleetClient& client, ListExport& output, const ExportReporters& reporters) {
   const auto write_shard = [&](const Json& entry) { output.write_joined_entry(entry, join_shards); };
   std::optional<std::string> after = "";
-  try {
-    fetch_entries(client, "/v1/member-state?", after, write_shard, secondary_data_timeout);
-  } catch (const FleetError& error) {
-    client.check_server();
-    reporters.report_failure(fmt::format("the members' state is not current in the backup: {}", error.what()));
+  std::string failure;
+  // The second attempt goes on past the shards that have stayed unreadable.
+  for (const char* target : {"/v1/member-state?", "/v1/member-state?skip_failures=true"}) {
+    try {
+      const std::vector<std::string> failures =
+          fetch_entries(client, target, after, write_shard, failure.empty() ? secondary_data_timeout : Duration());
+      failure = failures.empty() ? "" : failures.front();
+      break;
+    } catch (const FleetError& error) {
+      client.check_server();
+      failure = error.what();
+    }
+  }
+  if (!failure.empty()) {
+    reporters.report_failure(fmt::format("the members' state is not current in the backup: {}", failure));
   }
   output.write_remaining_entries([](const Json& entry) { return !decode_shard(entry).empty(); });
 }

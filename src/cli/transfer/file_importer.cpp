@@ -5,7 +5,7 @@
 #include <ranges>
 
 #include "cli/commands.hpp"
-#include "cli/transfer/declared_size.hpp"
+#include "cli/transfer/file_checks.hpp"
 #include "cli/transfer/file_scanner.hpp"
 #include "cli/transfer/fleet_client.hpp"
 #include "cli/transfer/local_file.hpp"
@@ -13,7 +13,6 @@
 #include "cli/transfer/shared_pieces.hpp"
 #include "core/base64.hpp"
 #include "core/scope_exit.hpp"
-#include "import/incomplete_file.hpp"
 #include "import/nfo_reader.hpp"
 #include "swarm/upload_torrent.hpp"
 
@@ -38,26 +37,6 @@ struct ImportedFilm {
   Outcome outcome = Outcome::added;
 };
 
-void require_unchanged(const LocalFile& file) {
-  if (file.has_changed()) {
-    throw Error(ErrorCode::conflict, "it is being written to");
-  }
-}
-
-bool is_media_file(const fs::path& path) {
-  const FileKind kind = guess_file_kind({.path = path});
-  // A video that is given by its name may have any extension.
-  return kind == FileKind::video || kind == FileKind::audio || kind == FileKind::unknown;
-}
-
-void require_complete(const std::string& path, const LocalFile& file, const LocalFile::PieceHashes& hashes) {
-  if (const std::int64_t size = is_media_file(path) ? read_declared_size(file) : 0; size > file.get_size()) {
-    throw make_incomplete_file_error(path,
-                                     fmt::format("it has {} bytes, and its header declares {}", file.get_size(), size));
-  }
-  require_no_zero_run(path, hashes.zero_run_offset);
-}
-
 class FileImporter {
  public:
   FileImporter(const ApiCommand& command, ScannedFiles scanned)
@@ -69,7 +48,9 @@ class FileImporter {
         client_(command, reporter_) {
     client_.check_server();
     for (const ReleaseFile& file : scanned_.files) {
-      files_by_size_.emplace(file.size, file.path);
+      if (!scanned_.unreadable.contains(file.path)) {
+        files_by_size_.emplace(file.size, file.path);
+      }
     }
   }
 
@@ -84,6 +65,20 @@ class FileImporter {
       const ReleaseFile& file = scanned_.files.at(index);
       const bool is_failure = file.size == 0 && guess_file_kind(file) == FileKind::video;
       report_skipped_file(file.path, reason, is_failure ? int{exit_bad_input} : EXIT_SUCCESS);
+    }
+    const auto skip_unreadable = [this](int index) {
+      const auto found = scanned_.unreadable.find(scanned_.files.at(index).path);
+      if (found != scanned_.unreadable.end()) {
+        report_skipped_file(found->first, found->second, exit_bad_input);
+      }
+      return found != scanned_.unreadable.end();
+    };
+    for (PlannedFilm& film : plan_.films) {
+      // The plan may have chosen a nearby file as the first of a DVD, whose error is then the film's.
+      const int video_index = film.files.front().index;
+      std::erase_if(film.files,
+                    [&](const PlannedFile& file) { return file.index != video_index && skip_unreadable(file.index); });
+      std::erase_if(film.nfo_indexes, skip_unreadable);
     }
     run_in_parallel(plan_.films.size(), FleetClient::concurrent_film_count,
                     [this](std::size_t index) { import_and_report(plan_.films[index]); });
@@ -343,11 +338,42 @@ class FileImporter {
   /// For the film of a torrent, `torrent_files` is the result of fetch_files(). Any other file is a neighbour, which
   /// only shares a piece with those.
   UploadResult upload_film(const PlannedFilm& film, const std::string& film_id, const Json& torrent_files = {}) {
+    if (torrent_files.is_null()) {
+      std::optional<TorrentPieces> pieces;
+      return client_.upload_film(
+          film_id,
+          {.find_file = [&](const ReleaseFile& file) { return find_uploaded_file(film, film_id, file, pieces); },
+           .sends_partial_film = true});
+    }
     const auto find_file = [&](const ReleaseFile& file) {
       const auto has_index = [&](const Json& listed) { return listed.at("file_index") == file.index; };
-      return find_local_file(film, file, !torrent_files.is_null() && std::ranges::none_of(torrent_files, has_index));
+      return find_local_file(film, file, std::ranges::none_of(torrent_files, has_index));
     };
     return client_.upload_film(film_id, {find_file});
+  }
+
+  /// Finds a file of an upload by its content, since tracks can have equal sizes and other names. It loads `pieces`.
+  std::optional<fs::path> find_uploaded_file(const PlannedFilm& film, const std::string& film_id,
+                                             const ReleaseFile& file, std::optional<TorrentPieces>& pieces) const {
+    if (file.index == 0) {
+      return get_video(film).path;
+    }
+    if (!pieces) {
+      pieces.emplace(TorrentDescription{client_.send_request({.target = get_film_path(film_id) + "/torrent"}).body});
+    }
+    std::vector<fs::path> paths;
+    for (const PlannedFile& planned : film.files) {
+      if (const ReleaseFile& own = scanned_.files.at(planned.index); own.size == file.size) {
+        paths.push_back(own.path);
+      }
+    }
+    if (const std::optional<fs::path> path = find_local_file(film, file, true)) {
+      paths.insert(paths.begin(), *path);
+    }
+    const auto found = std::ranges::find_if(paths, [&](const fs::path& path) {
+      return !LocalFile(path).compare_pieces(*pieces, file.index, [](std::int64_t) {}).has_mismatch;
+    });
+    return found == paths.end() ? std::nullopt : std::optional(*found);
   }
 
   /// Returns the file of the same size that most likely is `file` of a torrent. Names may have changed since, so the

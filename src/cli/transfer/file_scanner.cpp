@@ -26,7 +26,11 @@ class Scanner {
   void add_path(const fs::path& path, Selection selection, int depth) {
     struct stat status{};
     if (::stat(path.c_str(), &status) != 0 || ::faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0) {
-      record_problem(failures_, path, selection, "it cannot be read: " + std::generic_category().message(errno));
+      const std::string reason = "it cannot be read: " + std::generic_category().message(errno);
+      record_problem(failures_, path, selection, reason);
+      if (selection == Selection::nearby && S_ISREG(status.st_mode)) {
+        unreadable_.try_emplace(path, status.st_size, reason);
+      }
     } else if (S_ISREG(status.st_mode)) {
       Entry& entry = entries_[path];
       entry = {status.st_size, std::max(entry.selection, selection)};
@@ -43,6 +47,12 @@ class Scanner {
   ScannedFiles take_result() {
     ScannedFiles result{.failures = {failures_.begin(), failures_.end()},
                         .ignored = {ignored_.begin(), ignored_.end()}};
+    for (const auto& [path, file] : unreadable_) {
+      if (!failures_.contains(path)) {
+        entries_.try_emplace(path, file.first);
+        result.unreadable.emplace(path, file.second);
+      }
+    }
     for (const auto& [path, entry] : entries_) {
       result.files.push_back({static_cast<int>(result.files.size()), path, entry.size});
       result.selections.push_back(entry.selection);
@@ -84,6 +94,8 @@ class Scanner {
   std::map<fs::path, Entry> entries_;
   Problems failures_;
   Problems ignored_;
+  /// The size of each nearby file that cannot be read, and the cause.
+  std::map<fs::path, std::pair<std::int64_t, std::string>> unreadable_;
   std::set<std::pair<dev_t, ino_t>> selected_directories_;
   std::set<std::pair<fs::path, int>> nearby_directories_;
 };

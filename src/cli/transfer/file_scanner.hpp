@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "import/upload_plan.hpp"
 
 namespace playhead {
@@ -10,6 +12,8 @@ struct ScannedFiles {
   std::vector<Selection> selections;
   /// The selected files and directories that cannot be read, each with the cause.
   std::vector<std::pair<std::filesystem::path, std::string>> failures;
+  /// Those of `files` that are only nearby and cannot be read, each with the cause. They matter if a film has them.
+  std::map<std::filesystem::path, std::string> unreadable;
   /// The selected entries that are neither, or are a system's own, each with the reason.
   std::vector<std::pair<std::filesystem::path, std::string>> ignored;
 };

@@ -96,7 +96,7 @@ class FleetClient::Upload {
     if (!parts.empty() && sent_bytes_ <= maximum_repetition_count * (size + parts.front().get_size())) {
       send_parts(parts, client_.choose_server(state));
     } else if (!missing_path_.empty() &&
-               (!source_.expects_whole_film ||
+               (!source_.expects_whole_film || (source_.sends_partial_film && is_required_file_missing_) ||
                 get_time() > progress_time_.load() + std::min(client_.timeout_, missing_file_timeout))) {
       throw MissingFileError(missing_path_);
     } else if (get_time() > progress_time_.load() + client_.timeout_) {
@@ -120,6 +120,7 @@ class FleetClient::Upload {
       return !paths_.at(extent.file_index);
     };
     missing_path_.clear();
+    is_required_file_missing_ = false;
     std::vector<Part> parts;
     for (const Json& part : state.at("parts")) {
       parts.push_back({part.at("url"), part.at("is_optional"), part.at("is_video"), part.at("extents")});
@@ -130,7 +131,8 @@ class FleetClient::Upload {
         return false;
       }
       missing_path_ = files.at(missing->file_index).path;
-      if (part.is_video || (!part.is_optional && !source_.is_backup)) {
+      is_required_file_missing_ = is_required_file_missing_ || !part.is_optional;
+      if (!source_.sends_partial_film && (part.is_video || (!part.is_optional && !source_.is_backup))) {
         throw MissingFileError(missing_path_);
       }
       return true;
@@ -168,6 +170,7 @@ class FleetClient::Upload {
   std::map<int, std::optional<std::filesystem::path>> paths_;
   /// A file of the torrent that the library lacks and that cannot be sent, or empty.
   std::string missing_path_;
+  bool is_required_file_missing_ = false;
   std::atomic<std::int64_t> sent_bytes_ = 0;
   std::atomic<TimePoint> progress_time_ = get_time();
 };

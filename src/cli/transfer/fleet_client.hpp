@@ -30,6 +30,8 @@ struct UploadSource {
   /// The files have been verified by other means. See PartScope::own_file. The video is then sent even if a subtitle
   /// file is missing, and a release of the film is not taken back.
   bool is_backup = false;
+  /// The film has no swarm, so MissingFileError follows only once all other files are sent.
+  bool sends_partial_film = false;
   /// If false, MissingFileError follows as soon as the other files are sent, without a wait for the film's swarm.
   bool expects_whole_film = true;
 };

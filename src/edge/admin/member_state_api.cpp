@@ -68,7 +68,16 @@ Task<HttpResponse> export_member_state(EventLoop& loop, MemberStore& members, co
       batch.emplace(shard, start_task(loop, members.export_shard(shard)));
     }
     for (const auto& [number, exported] : batch) {
-      if (std::string fields = co_await exported.get(); !fields.empty()) {
+      std::string fields;
+      try {
+        fields = co_await exported.get();
+      } catch (const Error& error) {
+        if (request.get_query("skip_failures") != "true") {
+          throw;
+        }
+        page["failures"].push_back(fmt::format("shard {}: {}", number, error.what()));
+      }
+      if (!fields.empty()) {
         size += fields.size();
         page["entries"].push_back({{"key", fmt::format("{:04}", number)}, {"fields", std::move(fields)}});
       }

@@ -19,6 +19,16 @@ Task<std::optional<HttpResponse>> fetch_replaced_poster(FilmApiContext& context,
       image};
 }
 
+void validate_poster(std::string_view image) {
+  if (std::ssize(image) > maximum_small_sidecar_size) {
+    throw Error(ErrorCode::payload_too_large,
+                fmt::format("the poster has {} bytes; the limit is {}", image.size(), maximum_small_sidecar_size));
+  }
+  if (find_image_type(image).empty()) {
+    throw Error(ErrorCode::bad_request, "the poster must be a JPEG, PNG or WebP image");
+  }
+}
+
 void require_metadata_support(const Membership& membership) {
   if (membership.has_previous_release()) {
     throw Error(ErrorCode::catalogue_unavailable,
@@ -32,13 +42,7 @@ Task<HttpResponse> replace_poster(FilmApiContext& context, const ApiRequest& req
   const auto film = co_await fetch_requested_film(context, request);
   std::string digest;
   if (const std::string& image = request.http.body; request.http.method == "PUT") {
-    if (std::ssize(image) > maximum_small_sidecar_size) {
-      throw Error(ErrorCode::payload_too_large,
-                  fmt::format("the poster has {} bytes; the limit is {}", image.size(), maximum_small_sidecar_size));
-    }
-    if (find_image_type(image).empty()) {
-      throw Error(ErrorCode::bad_request, "the poster must be a JPEG, PNG or WebP image");
-    }
+    validate_poster(image);
     digest = compute_poster_digest(image);
     co_await context.posters->save_poster(film->id, Bytes(image));
   }
