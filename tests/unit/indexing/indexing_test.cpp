@@ -25,6 +25,7 @@ struct TwoHosts final : Membership {
   }
 
   const std::map<HostId, HostInfo>& get_hosts() const override { return hosts; }
+  bool is_stopped(const HostId& /*host*/) const override { return false; }
   const HostSummary& get_summary() const override {
     summary = {};
     for (const auto& [id, host] : hosts) {
