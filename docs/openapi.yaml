@@ -122,6 +122,12 @@ paths:
             For a torrent's main film, also ends the addition of its magnet link's episodes. This applies even if the film has been
             removed before, and the reply is `not_found`.
           schema: {type: boolean, default: false}
+        - name: purge_removed_at_s
+          in: query
+          description: >
+            Purges a film that is in the trash with this `removed_at_s` of `/v1/removed-films`. The reply is `conflict` if it has been
+            undeleted or added since.
+          schema: {type: number}
         - &purge
           name: purge
           in: query

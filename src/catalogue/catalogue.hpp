@@ -190,6 +190,9 @@ struct RemovalOptions {
   bool ends_episodes = false;
   /// The removal has no effect unless the film is an upload that has never been kept.
   bool is_upload_cleanup = false;
+  /// The time of the removal that the operator has seen. ErrorCode::conflict is thrown if the film has been undeleted
+  /// or added since.
+  std::optional<Timestamp> expected_removed_at;
 };
 
 /// The durable list of films. Reads come from a local replica and work while etcd is down. Writes return once they are

@@ -175,6 +175,11 @@ Task<> FilmCatalogue::remove_film(FilmId film, RemovalOptions options) {
     if (options.is_upload_cleanup && !is_unfinished_upload(edit.entry.find_current_addition())) {
       co_return false;
     }
+    if (const Addition* removed = edit.entry.find_restorable_addition();
+        options.expected_removed_at && (edit.entry.find_current_addition() != nullptr ||
+                                        (removed != nullptr && removed->removed_at != options.expected_removed_at))) {
+      throw Error(ErrorCode::conflict, "the film has been undeleted or added since that removal, so it is not purged");
+    }
     const std::string previous = dump_json(edit.entry);
     apply_removal(edit.entry, options.should_purge ? PinStatus::purged : PinStatus::withdrawn, edit.command);
     for (Addition& addition : std::views::values(edit.entry.additions)) {

@@ -110,10 +110,14 @@ Task<HttpResponse> remove_film(FilmApiContext& context, const ApiRequest& reques
   const FilmId id(request.path_parameters.at("film_id"));
   request.require_film_access(id);
   const std::shared_ptr<const FilmRecord> film = co_await context.catalogue.fetch_film(id);
-  const RemovalOptions options{.should_purge = request.get_query("purge") == "true",
-                               .ends_episodes = request.get_query("cancel_episodes") == "true"};
+  RemovalOptions options{.should_purge = request.get_query("purge") == "true",
+                         .ends_episodes = request.get_query("cancel_episodes") == "true"};
+  if (const std::optional<double> removed_at_s = request.find_query_number("purge_removed_at_s")) {
+    options.should_purge = true;
+    options.expected_removed_at = std::llround(*removed_at_s * 1000);
+  }
   const bool is_found = film || (options.should_purge && context.catalogue.find_entry(id));
-  if (film && !options.ends_episodes) {
+  if (film && !options.ends_episodes && !options.expected_removed_at) {
     FilmImporter importer(context.loop, context.catalogue, context.segments, context.local_profile);
     co_await importer.complete_episodes(*film);
   }

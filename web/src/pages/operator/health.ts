@@ -74,12 +74,15 @@ const FAILURE_LABELS: Partial<Record<string, string>> = {
   host: "Any host",
 };
 
-/** Returns nothing while no film is kept. */
-function summarizeSurvival({ counts, survivable_failures: failures }: Health): Summary[] {
-  if (!failures || !(counts.kept_films || counts.degraded_films)) return [];
+/** The tile also shows while no film is kept, or the first one would move everything below it. */
+function summarizeSurvival({ counts, survivable_failures: failures }: Health): Summary {
+  const summary = { label: "Tolerance", severity: "ok" } as const;
+  if (!failures || !(counts.kept_films || counts.degraded_films)) {
+    return { ...summary, value: "No film", detail: "is kept, so none can be lost" };
+  }
   const value = FAILURE_LABELS[failures.at(0) ?? ""];
   const detail = value ? "can be lost without losing a film" : "A film has a single copy";
-  return [{ label: "Tolerance", value: value ?? "None", detail, severity: "ok" }];
+  return { ...summary, value: value ?? "None", detail };
 }
 
 export function summarizeParts(health: Health): Summary[] {
@@ -125,7 +128,7 @@ export function summarizeParts(health: Health): Summary[] {
         film_not_kept: "not kept",
       },
     ),
-    ...summarizeSurvival(health),
+    summarizeSurvival(health),
     {
       ...summarize("Viewers", formatNumber("viewers"), "None waiting", {
         waiting_viewers: "waiting over 4 s",

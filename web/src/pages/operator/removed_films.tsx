@@ -10,6 +10,7 @@ const POLL_INTERVAL_MS = 5000;
 interface RemovedFilm {
   film_id: string;
   title: string;
+  removed_at_s: number;
   expires_at_s: number | null;
   size_bytes: number;
   copy_count: number;
@@ -27,9 +28,10 @@ function RemovedFilmRow({ film, onChange }: { film: RemovedFilm; onChange: () =>
   const path = getFilmPath(film.film_id);
   const undeleteFilm = (fleet: FleetClient): Promise<unknown> =>
     fleet.callApi(`${path}/undelete`, { method: "POST" }).finally(onChange);
+  const details = `${formatBytes(film.size_bytes)}, removed ${new Date(1000 * film.removed_at_s).toLocaleString()}`;
   const purgeFilm = async (fleet: FleetClient): Promise<unknown> =>
-    confirm(`Delete the source of “${film.title}” for good? This cannot be undone.`) &&
-    fleet.callApi(`${path}?purge=true`, { method: "DELETE" }).finally(onChange);
+    confirm(`Delete the source of “${film.title}” (${details}) for good? This cannot be undone.`) &&
+    fleet.callApi(`${path}?purge_removed_at_s=${film.removed_at_s}`, { method: "DELETE" }).finally(onChange);
   return (
     <li class={`row ${film.copy_count > 0 ? "info" : "warning"}`}>
       <span class="badge">removed</span>

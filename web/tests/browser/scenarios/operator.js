@@ -6,7 +6,15 @@ function waitForSummary(driver, label, text) {
 }
 
 async function pressInRow(driver, rowText, label, list = "Library") {
-  await driver.press(`::-p-xpath(//*[@aria-label="${list}"]/li[contains(., "${rowText}")]//button[.="${label}"])`);
+  const row = `//*[@aria-label="${list}"]/li[contains(., "${rowText}")]`;
+  // The page ignores a tap on a row that has just moved.
+  const isSteady = ({ dataset }) => !(performance.now() < Number(dataset.guardedUntil));
+  await driver.page.waitForFunction(
+    isSteady,
+    { polling: 100 },
+    await driver.page.waitForSelector(`::-p-xpath(${row})`),
+  );
+  await driver.press(`::-p-xpath(${row}//button[.="${label}"])`);
 }
 
 export async function followFailures(driver, { server_url, admin_token, host_pids, etcd_pid }) {
@@ -31,7 +39,7 @@ export async function followFailures(driver, { server_url, admin_token, host_pid
   await page.locator("[aria-label='Magnet link']").fill(`magnet:?xt=urn:btih:${"1".repeat(40)}`);
   await driver.press("button::-p-text(Add)");
   await driver.waitForText("etcd at", "form");
-  await driver.press("button::-p-text(Forget)");
+  await pressInRow(driver, "Host lost", "Forget", "Problems");
   await waitForSummary(driver, "Hosts", "None lost");
 
   process.kill(host_pids[server_url], "SIGKILL");
