@@ -37,6 +37,7 @@ def test_page_gives_links_that_start_where_it_says(environment, host, release_fi
     assert [link["file"].splitlines()[-1] for link in links] == [link["url"] for link in links]
     adaptive = links.pop(0)
     assert send_request("GET", adaptive["url"]).text.count("#EXT-X-STREAM-INF") > 1
+    assert "starts at 1:12" in adaptive["text"] and "start_ms=72" in adaptive["url"]
     own_file, source, transcode = links
     assert send_request("GET", own_file["url"]).content == release_film.read_bytes()
     stated_times_s = [60 + int(re.search(r"starts at 1:(\d\d)", link["text"])[1]) for link in links]

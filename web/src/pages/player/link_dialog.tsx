@@ -2,7 +2,7 @@ import { Copy, Download } from "lucide-preact";
 import type { JSX } from "preact";
 import { useContext, useEffect, useRef, useState } from "preact/hooks";
 
-import { PlayheadError, rankRenditions, type ReadyFilm } from "../../library/api.js";
+import { PlayheadError, rankRenditions, SOURCE_RENDITION, type ReadyFilm } from "../../library/api.js";
 import type { PlayerStatus } from "../../library/index.js";
 import { Timeline } from "../../library/timeline.js";
 import { openViewing, type OpenReply, type OpenRequest } from "../../library/viewing_api.js";
@@ -43,7 +43,7 @@ function addTrackChoice(url: string, choice?: TrackChoice): string {
 }
 
 /** Most players begin with a whole playlist entry, so a stream's link names the start of one. */
-function describeLink(choice: string, reply: OpenReply, tracks?: TrackChoice): Link {
+function describeLink(film: ReadyFilm, choice: string, reply: OpenReply, tracks?: TrackChoice): Link {
   const { file_url, playlist_url = "", m3u_url = "", subtitle_urls = [], file_tracks = [], position_s } = reply;
   const m3uUrl = addTrackChoice(m3u_url, tracks);
   const url = file_url ?? addTrackChoice(playlist_url, tracks);
@@ -52,7 +52,10 @@ function describeLink(choice: string, reply: OpenReply, tracks?: TrackChoice): L
     return link;
   }
   const timeline = new Timeline(reply.timeline);
-  const startS = timeline.getStartS(timeline.findPreviousStart(choice, timeline.findIndex(position_s)));
+  // An adaptive link's playlists can be those of `source`, whose entries are the longest.
+  const hasSource = film.renditions.some(({ id }) => id === SOURCE_RENDITION);
+  const rendition = choice === ADAPTIVE && hasSource ? SOURCE_RENDITION : choice;
+  const startS = timeline.getStartS(timeline.findPreviousStart(rendition, timeline.findIndex(position_s)));
   const setStart = (text: string): string => text.replace(/start_ms=\d+/, `start_ms=${Math.ceil(1000 * startS)}`);
   return { ...link, url: setStart(url), m3uUrl: setStart(m3uUrl), startS };
 }
@@ -75,7 +78,8 @@ function useLink(
     setError(undefined);
     if (!links[choice]) {
       openViewing(fleet, createRequest, setError, opening.signal).then(
-        (reply) => reply && setLinks((previous) => ({ ...previous, [choice]: describeLink(choice, reply, tracks) })),
+        (reply) =>
+          reply && setLinks((previous) => ({ ...previous, [choice]: describeLink(film, choice, reply, tracks) })),
         (cause: unknown) => setError(PlayheadError.from(cause)),
       );
     }
