@@ -26,11 +26,19 @@ The first version was stateless: an entry became all segments that overlap it, f
 discard the overlap, as it does for a hidden pre-roll. It discards only the first overlapping fragment, and FFmpeg showed 204 frames
 twice in a 24 s film with two false keyframes.
 
-A cursor for each track now lets consecutive entries partition the new segments. That left entries which lie within one new segment: 60
-repeated frames. Players built on libavformat, and VLC, get an empty box for those. The others get the segment again, because hls.js
-treats a fragment without samples as an error, and Media Source Extensions overwrite a repeated range.
+A cursor for each track then let consecutive entries partition the new segments. It was in the serving host's memory, and behind nginx with three hosts
+FFmpeg got about 4,000 frames for 1,920. Keeping it at the link's home would have lost it with that host.
 
-The cursor is on the serving host. When a load balancer changes hosts, one entry overlaps its predecessor.
+Now each boundary between entries moves back to its decoding start. That is a partition, each entry can be the target of a seek, and no state is needed. The first entry
+after the move repeats what lies between that start and the boundary. An entry whose two boundaries coincide is empty, and no one reply suits every player:
+
+| Player | An empty box | The covering segment again | It gets |
+|---|---|---|---|
+| libavformat's DASH demuxer | Ends the film | Shows frames twice | A refusal, which it skips |
+| VLC | Plays on | Not tried | The box |
+| Chromium's own | Plays on | Appends it: 66 s of sound for 42 | The box |
+| GStreamer | Hangs | Requests the same two entries for ever | A `moof` box with the entry's time and no samples before each entry. In audio that is all; in video it then switched and skipped 4 s, so the segment follows. An empty `mdat` box after it stopped the player |
+| hls.js, Shaka Player | An error in hls.js | Overwrite it | The segment |
 
 ## Another init segment
 

@@ -67,8 +67,10 @@ Task<std::optional<LinkClient::Link>> LinkClient::request_link(std::stop_token s
   if (!opened.is_success) {
     co_return std::nullopt;
   }
-  const Reply master =
-      co_await send_request({.target = opened.body.at("playlist_url")}, {{"kind", "master"}}, segment_timeout, stop);
+  // An unknown player gets no pathways.
+  const HttpHeaders player_headers{{"User-Agent", "Mozilla/5.0"}};
+  const Reply master = co_await send_request({.target = opened.body.at("playlist_url"), .headers = player_headers},
+                                             {{"kind", "master"}}, segment_timeout, stop);
   MasterPlaylist playlist = parse_master_playlist(master.text, opened.body.at("base_urls").at(0));
   if (playlist.bandwidths.empty()) {
     co_return std::nullopt;

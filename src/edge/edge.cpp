@@ -75,7 +75,9 @@ struct Edge::Parts {
          bind_front(&ContentSteering::redirect_or_handle, &steering,
                     with_observer(with_move(&MediaApi::get_master_playlist)))},
         {"GET", viewing + "/steering.json", anonymous, bind_front(&ContentSteering::get_steering_manifest, &steering)},
-        {"GET", file_path, anonymous, bind_front(&FileApi::get_file, &file_api)},
+        {"GET", file_path, anonymous,
+         bind_front(&ContentSteering::redirect_or_handle, &steering,
+                    AccessControl::Handler(bind_front(&FileApi::get_file, &file_api)))},
         {"GET", viewing + "/original.m3u", anonymous, bind_front(&FileApi::get_link_file, &file_api)},
         {"GET", viewing + "/{rendition}/index.m3u8", anonymous, with_upgrade(&MediaApi::get_media_playlist)},
         {"GET", viewing + "/{rendition}/init.mp4", anonymous, with_upgrade(&MediaApi::get_init_segment)},
@@ -162,7 +164,7 @@ struct Edge::Parts {
   ContentSteering steering{host.loop, host.membership, link_homes};
   SegmentDelivery delivery{host.loop,    host.segments, host.indexes, host.owners,
                            host.options, viewings,      generations,  link_homes};
-  IntervalProgress interval_progress{host.loop};
+  IntervalProgress interval_progress{rpc, link_homes};
   LinkSteering link_steering{host.loop, host.catalogue, host.indexes, viewings, delivery, link_homes, progress};
   PlainLinkAdapter plain_links{host.loop, host.segments, delivery, link_steering, link_homes, interval_progress};
   RenditionFilter rendition_filter{host.loop, host.owners, host.segments};

@@ -28,7 +28,7 @@ std::string format_adaptation_set(const Timeline& timeline, const Rendition& ren
   return fmt::format(
       R"(<AdaptationSet contentType="{0}" lang="{1}">
 <Representation id="{2}" {3} bandwidth="{4}">
-<SegmentTemplate{5} media="{2}/{6}$Number$.m4s" startNumber="{7}" timescale="{8}">
+<SegmentTemplate{5} media="{2}/{6}$Number$.m4s{10}" startNumber="{7}" timescale="{8}">
 <SegmentTimeline>
 {9}</SegmentTimeline>
 </SegmentTemplate>
@@ -40,7 +40,7 @@ std::string format_adaptation_set(const Timeline& timeline, const Rendition& ren
               : fmt::format(R"(mimeType="{}/mp4" codecs="{}")", type, rendition.codecs),
       bandwidth, is_text ? "" : fmt::format(R"( initialization="{}/init.mp4")", rendition.id),
       is_text ? dash_subtitles_prefix : entries.name_prefix, entries.first_number, timeline.frame_rate_numerator,
-      format_segment_timeline(timeline, entries.boundaries));
+      format_segment_timeline(timeline, entries.boundaries), is_text && !rendition.is_default ? "?default=false" : "");
 }
 
 }  // namespace

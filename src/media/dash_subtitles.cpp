@@ -16,6 +16,7 @@ constexpr std::string_view tracks_id = "\x16\x54\xAE\x6B";
 constexpr std::string_view track_entry_id = "\xAE";
 constexpr std::string_view track_number_id = "\xD7";
 constexpr std::string_view track_type_id = "\x83";
+constexpr std::string_view default_flag_id = "\x88";
 constexpr std::string_view codec_id = "\x86";
 constexpr std::string_view cluster_id = "\x1F\x43\xB6\x75";
 constexpr std::string_view timestamp_id = "\xE7";
@@ -51,10 +52,12 @@ void append_cue(std::string& file, const WebVttCue& cue, SegmentIndex index, std
 
 }  // namespace
 
-std::string format_dash_subtitles(std::string_view segment, const Timeline& timeline, SegmentIndex index) {
+std::string format_dash_subtitles(std::string_view segment, const Timeline& timeline, SegmentIndex index,
+                                  bool is_default) {
   const Interval<std::int64_t> time_ms = get_segment_time_ms(timeline, index);
   const std::string track = encode_element(track_number_id, "\1") + encode_element(track_type_id, subtitle_track_type) +
-                            encode_element(codec_id, "D_WEBVTT/SUBTITLES");
+                            encode_element(codec_id, "D_WEBVTT/SUBTITLES") +
+                            (is_default ? "" : encode_element(default_flag_id, "\0"sv));
   std::string file = encode_element(ebml_id, encode_element(doc_type_id, "matroska"))
                          .append(segment_of_unknown_size)
                          .append(encode_element(tracks_id, encode_element(track_entry_id, track)));

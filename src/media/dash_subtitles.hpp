@@ -19,6 +19,8 @@ inline constexpr const char* dash_subtitles_type = "application/x-matroska";
 /// - An invisible cue ends the segment. Otherwise the demuxer would read on to the next cue, and delay the picture.
 /// - The cues are cut at the segment's ends. Otherwise a long cue would be shown twice.
 /// - Padding moves each cue to an offset of its own. mpv drops a cue whose offset it has seen.
-std::string format_dash_subtitles(std::string_view segment, const Timeline& timeline, SegmentIndex index);
+/// - It takes `is_default` from the segment, not from the manifest. mpv shows a default track unless it is told not to.
+std::string format_dash_subtitles(std::string_view segment, const Timeline& timeline, SegmentIndex index,
+                                  bool is_default = true);
 
 }  // namespace playhead

@@ -154,15 +154,23 @@ MediaGroup collect_tracks(const FilmInfo& info, RenditionKind kind) {
 
 /// Returns the stereo group, and then the surround group if it differs. Each has every track. All videos go with both,
 /// so that a switch of the video never changes the audio.
-std::vector<MediaGroup> list_audio_groups(const FilmInfo& info) {
+std::vector<MediaGroup> list_audio_groups(const FilmInfo& info, const LinkOffer& offer) {
+  const bool has_source = std::ranges::count(offer.videos, source_rendition) > 0;
   MediaGroup stereo = collect_tracks(info, RenditionKind::audio);
+  // Shaka Player takes the first track, whichever is the default.
+  if (const auto found = std::ranges::find_if(stereo.tracks, &Rendition::is_default); found != stereo.tracks.end()) {
+    std::rotate(stereo.tracks.begin(), found, found + 1);
+  }
   MediaGroup surround{"SURROUND"};
   for (const Rendition*& track : stereo.tracks) {
-    const Rendition* alternate = info.find_alternate_audio(track->id);
-    surround.tracks.push_back(alternate != nullptr ? alternate : track);
-    if (alternate != nullptr && alternate->channel_count <= 2 && alternate->codecs == universal_audio_codec) {
+    const Rendition* alternate = has_source || offer.is_adaptive ? info.find_alternate_audio(track->id) : nullptr;
+    const bool is_universal =
+        alternate != nullptr && alternate->channel_count <= 2 && alternate->codecs == universal_audio_codec;
+    // A transcode's run makes the stereo track anyway.
+    if (is_universal && has_source) {
       track = alternate;
     }
+    surround.tracks.push_back(alternate == nullptr || is_universal ? track : alternate);
   }
   return surround.tracks == stereo.tracks ? std::vector{stereo} : std::vector{stereo, surround};
 }
@@ -179,9 +187,7 @@ std::string format_master_playlist(const FilmInfo& info) {
 }
 
 std::string format_master_playlist(const FilmInfo& info, const LinkOffer& offer) {
-  const std::vector<MediaGroup> audio_groups = std::ranges::count(offer.videos, source_rendition) > 0
-                                                   ? list_audio_groups(info)
-                                                   : std::vector{collect_tracks(info, RenditionKind::audio)};
+  const std::vector<MediaGroup> audio_groups = list_audio_groups(info, offer);
   MediaGroup subtitles = collect_tracks(info, RenditionKind::subtitles);
   std::erase_if(subtitles.tracks, std::mem_fn(&Rendition::is_bitmap));
   const std::string query = offer.start_ms > 0 ? fmt::format("?start_ms={}", offer.start_ms) : "";

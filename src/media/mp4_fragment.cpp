@@ -59,6 +59,16 @@ std::int64_t parse_decoding_time(std::string_view fragment) {
                                    parse_integer<4>(fragment, decoding_time_offset + 4));
 }
 
+/// Returns the offset of the timescale in the first `mdhd` box, or the size of `bytes` if they have none.
+std::size_t find_timescale_offset(std::string_view bytes) {
+  const std::size_t offset = bytes.find("mdhd");
+  if (offset == std::string_view::npos || offset + 4 >= bytes.size()) {
+    return bytes.size();
+  }
+  // ISO/IEC 14496-12, section 8.4.2: the timescale follows the version, the flags and two times.
+  return std::min(offset + (bytes[offset + 4] == 0 ? 16 : 24), bytes.size());
+}
+
 /// Replaces `field` by `edit` of its value, in each entry of the first fragment's runs that has it.
 void edit_run_entries(std::string& bytes, std::uint32_t field,
                       const std::function<std::uint32_t(std::uint32_t)>& edit) {
@@ -150,6 +160,15 @@ std::string extract_first_sample(std::string_view bytes, std::int64_t duration) 
   return encode_fragment_header(read_field(sequence_number_offset), decoding_time, {&run, 1}, data.size()).append(data);
 }
 
+std::string make_time_marker(std::string_view init_segment, double time_s) {
+  const std::size_t offset = find_timescale_offset(init_segment);
+  const std::uint32_t timescale = offset + 4 <= init_segment.size() ? parse_integer<4>(init_segment, offset) : 0;
+  const TrackRun run;
+  const std::string header = encode_fragment_header(1, std::llround(time_s * timescale), {&run, 1}, 0);
+  // GStreamer stops at an empty `mdat` box.
+  return header.substr(0, header.size() - box_header_size);
+}
+
 std::string extract_parameter_sets(std::string_view init_segment) {
   // ISO/IEC 14496-15, section 5.3.2.1: the count of SPS follows the box type and five bytes.
   constexpr std::size_t count_offset = 9;
@@ -196,10 +215,9 @@ std::string convert_timescale(std::string_view bytes, int timescale, int new_tim
       box.replace(decoding_time_offset, 8, encode_integer<8>(convert_time(parse_decoding_time(box))));
       edit_run_entries(box, duration_field, convert_field);
       edit_run_entries(box, composition_offset_field, convert_field);
-    } else if (const std::size_t offset = box.find("mdhd"); box.substr(4, 4) == "moov" && offset < box.size() - 4) {
-      // ISO/IEC 14496-12, section 8.4.2: the timescale follows the version, the flags and two times.
-      const std::size_t timescale_offset = offset + (box[offset + 4] == 0 ? 16 : 24);
-      box.replace(std::min(timescale_offset, box.size()), 4, encode_integer<4>(new_timescale));
+    } else if (const std::size_t offset = find_timescale_offset(box);
+               box.substr(4, 4) == "moov" && offset < box.size()) {
+      box.replace(offset, 4, encode_integer<4>(new_timescale));
     }
     result += box;
   }

@@ -46,6 +46,9 @@ std::size_t find_sample_data_offset(std::string_view bytes);
 /// is a fragment without samples unless encode_fragment_header() has written the first `moof` box.
 std::string extract_first_sample(std::string_view bytes, std::int64_t duration);
 
+/// Returns a fragment without samples at `time_s` in the track of `init_segment`. Any input is valid.
+std::string make_time_marker(std::string_view init_segment, double time_s);
+
 /// Returns the SPS and PPS in the `avcC` box of `init_segment`, each after a 4-byte size. Any input is valid.
 std::string extract_parameter_sets(std::string_view init_segment);
 

@@ -182,6 +182,6 @@ def test_link_omits_the_copies_on_which_chromium_fails(
     def get_audio(videos):
         return "audio-0-source" if "source" in videos else "audio-0"
 
-    assert list_renditions({}) >= {"source", "audio-0-source"}
+    assert list_renditions({"User-Agent": "AppleCoreMedia/1"}) >= {"source", "audio-0-source"}
     assert list_renditions(CHROMIUM_HEADERS) == expected_script_videos | {get_audio(expected_script_videos)}
     assert list_renditions(NATIVE_CHROMIUM_HEADERS) == expected_native_videos | {get_audio(expected_native_videos)}

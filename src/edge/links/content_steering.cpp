@@ -5,6 +5,10 @@
 
 #include <boost/algorithm/string/split.hpp>
 
+#include "edge/links/link_playlists.hpp"
+#include "edge/viewing/media_api.hpp"
+#include "planner/original_file.hpp"
+
 namespace playhead {
 namespace {
 
@@ -80,7 +84,19 @@ Task<HttpResponse> ContentSteering::redirect_or_handle(AccessControl::Handler ha
   if (const ViewingId& id = request.viewing.value(); local.is_draining && id.claims.is_link()) {
     const HostInfo& home = membership_.get_hosts().at(homes_.find_home(id));
     if (!home.is_draining && home.public_url != local.public_url) {
-      co_return HttpResponse{307, {{"Location", home.public_url + request.http.target}, {"Cache-Control", "no-store"}}};
+      const std::string url = home.public_url + request.http.target;
+      if (id.claims.plain_rendition != original_rendition) {
+        co_return make_temporary_redirect(
+            request.get_query("redirected").empty() ? append_query_parameter(url, "redirected", "true") : url);
+      }
+      const PlayerTraits player = identify_player(request.http);
+      const std::string_view range = get_header(request.http.headers, "range");
+      if (player.follows_media_redirects &&
+          (player.follows_redirect_after_seek || range.empty() || range == "bytes=0-")) {
+        // At each seek, libavformat returns to the first URL unless it may cache the redirect.
+        co_return HttpResponse{
+            307, {{"Location", url}, {"Cache-Control", player.is_libavformat ? "private, max-age=86400" : "no-store"}}};
+      }
     }
   }
   co_return co_await handler(request);

@@ -2,6 +2,7 @@
 
 #include "edge/admin/film_api.hpp"
 #include "edge/links/byte_ranges.hpp"
+#include "edge/links/link_retry.hpp"
 #include "edge/viewing/media_api.hpp"
 #include "media/release/sidecar_files.hpp"
 #include "swarm/torrent_contents.hpp"
@@ -29,7 +30,7 @@ Task<HttpResponse> FileApi::get_file(const ApiRequest& request) {
     if (!is_end_of_hold(error)) {
       throw;
     }
-    co_return make_retry_redirect(error, encode_url_component(request.path_parameters.at("name")));
+    co_return redirect_after_hold(request.http, error);
   }
 }
 
@@ -56,7 +57,7 @@ Task<HttpResponse> FileApi::make_file_response(const ApiRequest& request, Player
         {id, file->file_index ? nullptr : film->partition, file->file_index, *range, request.disconnected,
          std::bind_front(&Catalogue::require_source_tag, &catalogue_, record->id, record->get_source_tag()), is_resumed,
          request.http.admit_bytes},
-        deadline, player.follows_redirect_after_seek);
+        deadline, player.follows_redirect_after_seek || (has_read_timeout(request.http) && !is_resumed));
     if (!file->file_index) {
       response.stream = observer_.observe_file(request, film->partition, range->begin, *std::move(response.stream));
     }

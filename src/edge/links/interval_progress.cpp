@@ -7,8 +7,22 @@ namespace {
 
 constexpr const char* file_name = "link-progress";
 constexpr Duration save_timeout = 100ms;
+/// The sender may be starting, and then accepts connections without answering.
+constexpr Duration call_timeout = 1s;
 
 }  // namespace
+
+IntervalProgress::IntervalProgress(Rpc& rpc, const LinkHomes& homes)
+    : rpc_(rpc), homes_(homes), loop_(rpc.get_loop()), changed_(loop_), saved_(loop_) {
+  rpc.register_method(store_copy_method, [this](const Copy& copy, const RpcContext&) {
+    copies_.insert(copy.link, copy, 1);
+    return NoMessage();
+  });
+  rpc.register_method(get_copy_method,
+                      [this](const ViewerKey& link, const RpcContext&) { return copies_.find(link).value_or(Copy()); });
+  rpc.register_method(get_interrupted_method,
+                      [this](const ViewerKey& link, const RpcContext&) { return find_interrupted(link); });
+}
 
 void IntervalProgress::persist(const StateFiles& files) {
   try {
@@ -22,18 +36,52 @@ void IntervalProgress::persist(const StateFiles& files) {
   loop_.supervise("edge.save_link_progress", [this, files] { return save_changes(files); });
 }
 
-SegmentRange IntervalProgress::find_interrupted(const ViewingId& id) const {
-  const auto found = entries_.find(id.key);
+SegmentRange IntervalProgress::find_interrupted(const ViewerKey& link) const {
+  const auto found = entries_.find(link);
   return found != entries_.end() && found->second.is_interrupted ? found->second.unsent : SegmentRange();
+}
+
+Task<SegmentRange> IntervalProgress::fetch_interrupted(ViewingId id, SegmentIndex end) const {
+  std::vector<Future<Copy>> replies;
+  for (const HostId& host : list_copy_hosts(id)) {
+    replies.push_back(start_task(loop_, rpc_.call(host, get_copy_method, id.key, {call_timeout})));
+  }
+  Copy latest;
+  for (const Future<Copy>& reply : replies) {
+    try {
+      if (Copy copy = co_await reply.get(); copy.unsent.end == end && copy.unsent.begin >= latest.unsent.begin) {
+        latest = std::move(copy);
+      }
+    } catch (const Error& error) {
+      log_debug("link_progress_not_fetched", {{"viewer", id.key}, {"cause", error.to_json()}});
+    }
+  }
+  try {
+    // A copy can be out of date, so it counts only if the sender does not answer.
+    if (!latest.unsent.empty()) {
+      latest.unsent = co_await rpc_.call(latest.sender, get_interrupted_method, id.key, {call_timeout});
+    }
+  } catch (const Error& error) {
+    log_debug("link_progress_not_fetched", {{"viewer", id.key}, {"cause", error.to_json()}});
+  }
+  co_return latest.unsent;
 }
 
 void IntervalProgress::set_unsent(const ViewingId& id, SegmentRange unsent) {
   if (!unsent.empty()) {
     entries_[id.key] = {unsent, id.claims.expires_at_s, false};
-    note_change();
-  } else if (entries_.erase(id.key) > 0) {
-    note_change();
+  } else if (entries_.erase(id.key) == 0) {
+    return;
   }
+  note_change();
+  for (const HostId& host : list_copy_hosts(id)) {
+    start_task(loop_, rpc_.call(host, store_copy_method, {id.key, rpc_.get_local_host(), unsent}, {call_timeout}));
+  }
+}
+
+std::set<HostId> IntervalProgress::list_copy_hosts(const ViewingId& id) const {
+  const HostId home = homes_.find_home(id);
+  return {home, homes_.find_home(id, {home})};
 }
 
 void IntervalProgress::end_response(const ViewingId& id, SegmentIndex end) {

@@ -30,6 +30,21 @@ std::optional<RenditionId> find_chosen_track(const ApiRequest& request, const Fi
   return id;
 }
 
+/// Returns the chosen text track if the player must be told of it in an .m3u file, and otherwise null.
+const Rendition* find_link_file_subtitles(const ApiRequest& request, const FilmInfo& info) {
+  const auto chosen = find_chosen_track(request, info, "default_subtitles", RenditionKind::subtitles);
+  const Rendition* track = chosen ? info.find_rendition(*chosen) : nullptr;
+  return track != nullptr && !track->is_bitmap && identify_player(request.http).reads_subtitles_from_link_file
+             ? track
+             : nullptr;
+}
+
+/// Returns the code of ISO 639-1, by which VLC selects a track, or an empty string.
+std::string find_vlc_language(const Rendition& track) {
+  const std::string tag = find_language_tag(track.language);
+  return tag.substr(0, tag.find('-')).size() == 2 ? tag.substr(0, 2) : "";
+}
+
 void set_default_track(FilmInfo& info, RenditionKind kind, const std::optional<RenditionId>& id) {
   for (std::vector<Rendition>* tracks : {&info.renditions, &info.alternate_audio}) {
     for (Rendition& track : *tracks) {
@@ -51,16 +66,29 @@ RenditionId choose_keyframe_video(const FilmInfo& info, const std::vector<Rendit
   return std::ranges::min(videos, {}, get_cost);
 }
 
+FilmInfo select_ladder(const FilmInfo& info) {
+  FilmInfo ladder{.renditions = info.renditions};
+  std::erase_if(ladder.renditions, std::not_fn(&Rendition::is_transcode));
+  return ladder;
+}
+
 LinkOffer offer_videos(const ApiRequest& request, const FilmInfo& info, const RenditionId& claimed,
                        const std::set<RenditionId>& omitted) {
   std::vector<RenditionId> videos = claimed == auto_rendition ? list_link_videos(info) : std::vector{claimed};
   const auto is_offered = [&](const RenditionId& video) { return !omitted.contains(video); };
-  if (identify_player(request.http).is_libavformat) {
-    const RenditionId video = choose_single_video(info, claimed);
-    return {{is_offered(video) ? video : std::ranges::find_if(info.renditions, is_offered, &Rendition::id)->id}};
+  const PlayerTraits player = identify_player(request.http);
+  const RenditionId single = choose_single_video(info, claimed);
+  if (player.is_libavformat) {
+    return {{is_offered(single) ? single : std::ranges::find_if(info.renditions, is_offered, &Rendition::id)->id}};
+  }
+  if (player.needs_aligned_variants) {
+    videos = single == source_rendition || claimed != auto_rendition ? std::vector{single}
+                                                                     : list_link_videos(select_ladder(info));
   }
   std::erase_if(videos, std::not_fn(is_offered));
-  return {videos, choose_keyframe_video(info, videos)};
+  return {.videos = videos,
+          .keyframe_video = choose_keyframe_video(info, videos),
+          .is_adaptive = claimed == auto_rendition};
 }
 
 /// Returns the track that the query names, or else a default track without which the film cannot be followed.
@@ -123,6 +151,11 @@ std::string compress_gzip(std::string_view text) {
 
 }  // namespace
 
+std::string append_query_parameter(const std::string& url, std::string_view name, std::string_view value) {
+  return fmt::format("{}{}{}={}", url, url.find('?') == std::string::npos ? '?' : '&', name,
+                     encode_url_component(value));
+}
+
 std::int64_t get_start_ms(const ApiRequest& request) { return request.find_query_integer("start_ms").value_or(0); }
 
 PlainListing make_plain_listing(const ApiRequest& request, const FilmInfo& info, const RenditionId& claimed) {
@@ -139,6 +172,12 @@ FilmInfo apply_track_choice(const ApiRequest& request, FilmInfo info) {
     set_default_track(info, audio, only);
     std::erase_if(info.renditions, [&](const Rendition& track) { return track.kind == audio && track.id != only; });
   }
+  if (const Rendition* chosen = find_link_file_subtitles(request, info)) {
+    // VLC numbers a playlist's tracks in the order in which their segments arrive, so only a language identifies one.
+    std::erase_if(info.renditions, [language = find_vlc_language(*chosen)](const Rendition& track) {
+      return track.kind == subtitles && !track.is_default && (language.empty() || find_vlc_language(track) == language);
+    });
+  }
   return info;
 }
 
@@ -152,11 +191,37 @@ FilmInfo omit_unplayable_renditions(const PlayerTraits& player, FilmInfo info, c
   return info;
 }
 
+std::vector<RenditionId> list_fallback_videos(const PlayerTraits& player, const FilmInfo& info,
+                                              const RenditionId& requested) {
+  const Rendition& video = info.get_rendition(requested);
+  const RenditionId subtitles = SubtitledVideo::parse_id(requested).subtitles;
+  const FilmInfo playable = subtitles.value.empty()
+                                ? omit_unplayable_renditions(player, {.renditions = info.renditions}, auto_rendition)
+                                : select_ladder(info);
+  std::vector<RenditionId> fallbacks;
+  for (const RenditionId& id : list_link_videos(playable)) {
+    const Rendition& other = info.get_rendition(id);
+    if (other.bits_per_second < video.bits_per_second && other.codecs.starts_with("avc") &&
+        video.codecs.starts_with("avc")) {
+      fallbacks.push_back(SubtitledVideo{id, subtitles}.make_id());
+    }
+  }
+  return fallbacks;
+}
+
+std::string format_subtitle_option(const ApiRequest& request, const FilmInfo& info) {
+  const Rendition* track = find_link_file_subtitles(request, info);
+  if (track == nullptr) {
+    return "";
+  }
+  const std::string language = find_vlc_language(*track);
+  return language.empty() ? "#EXTVLCOPT:sub-track=0\n" : fmt::format("#EXTVLCOPT:sub-language={}\n", language);
+}
+
 std::string append_track_choice(const ApiRequest& request, std::string url) {
   for (const char* parameter : {"audio", "default_audio", "default_subtitles"}) {
     if (const auto found = request.target.query.find(parameter); found != request.target.query.end()) {
-      url += fmt::format("{}{}={}", url.find('?') == std::string::npos ? '?' : '&', parameter,
-                         encode_url_component(found->second));
+      url = append_query_parameter(url, parameter, found->second);
     }
   }
   return url;
@@ -168,8 +233,7 @@ LinkOffer make_link_offer(const ApiRequest& request, const FilmInfo& info, const
   if (!subtitles) {
     return offer_videos(request, info, claimed, omitted);
   }
-  FilmInfo ladder{.renditions = info.renditions};
-  std::erase_if(ladder.renditions, std::not_fn(&Rendition::is_transcode));
+  const FilmInfo ladder = select_ladder(info);
   std::set<RenditionId> omitted_transcodes = omitted;
   omitted_transcodes.erase(ladder.renditions.back().id);
   LinkOffer offer = offer_videos(request, ladder, claimed, omitted_transcodes);

@@ -59,6 +59,12 @@ Task<HttpResponse> dispatch_without_redirects(const Router& router, HttpRequest 
   }
 }
 
+/// Makes nginx discard `response`, and repeat the request at this host without a read timeout.
+HttpResponse lift_read_timeout(HttpResponse response) {
+  response.headers["X-Accel-Redirect"] = "@without_read_timeout";
+  return response;
+}
+
 }  // namespace
 
 std::optional<HttpResponse> redirect_link_request(const HttpRequest& request, const Error& error) {
@@ -67,7 +73,16 @@ std::optional<HttpResponse> redirect_link_request(const HttpRequest& request, co
       !identify_player(request).follows_media_redirects) {
     return std::nullopt;
   }
-  return make_retry_redirect(error, request.target.substr(get_path(request.target).rfind('/') + 1));
+  return redirect_after_hold(request, error);
+}
+
+bool has_read_timeout(const HttpRequest& request) { return request.headers.contains("playhead-read-timeout"); }
+
+HttpResponse redirect_after_hold(const HttpRequest& request, const Error& error) {
+  HttpResponse response = make_retry_redirect(error, get_last_name(request.target));
+  const bool needs_wait =
+      is_file_request(request) && has_read_timeout(request) && !identify_player(request).follows_redirect_after_seek;
+  return needs_wait ? lift_read_timeout(std::move(response)) : response;
 }
 
 Task<HttpResponse> dispatch_or_redirect(EventLoop& loop, const Router& router, AccessControl& access,
@@ -79,7 +94,12 @@ Task<HttpResponse> dispatch_or_redirect(EventLoop& loop, const Router& router, A
   if (!player.follows_media_redirects) {
     co_return co_await dispatch_without_redirects(router, std::move(request), std::move(disconnected));
   }
-  const bool follows_redirect = player.follows_redirect_after_seek || !is_file_request(request);
+  if (!player.resumes_file && has_read_timeout(request) && is_file_request(request)) {
+    co_return lift_read_timeout({});
+  }
+  // A load balancer follows the redirect on the player's behalf.
+  const bool follows_redirect =
+      player.follows_redirect_after_seek || !is_file_request(request) || has_read_timeout(request);
   const TimePoint deadline =
       loop.now() + (follows_redirect ? std::min(hold_timeout, player.max_hold) : link_progress_timeout);
   std::optional<HttpResponse> redirect;

@@ -8,6 +8,13 @@ namespace playhead {
 /// stock player skips what is refused. Otherwise returns nullopt.
 std::optional<HttpResponse> redirect_link_request(const HttpRequest& request, const Error& error);
 
+/// Returns whether `request` comes from a load balancer that takes a silent response for a hung host, and that repeats
+/// the request without that timeout if the host asks it to. See packaging/nginx.conf.
+bool has_read_timeout(const HttpRequest& request);
+
+/// Returns the redirect to the same URL that ends a hold. If the player would not follow it, such a load balancer does.
+HttpResponse redirect_after_hold(const HttpRequest& request, const Error& error);
+
 /// Dispatches `request`. Instead of an error for which redirect_link_request() has a redirect, it returns that once a
 /// retry can succeed, or after `hold_timeout`, since players follow only a few.
 Task<HttpResponse> dispatch_or_redirect(EventLoop& loop, const Router& router, AccessControl& access,

@@ -118,8 +118,13 @@ std::shared_ptr<LinkSteering::Link> LinkSteering::get_link(const SegmentRequest&
   const FilmInfo& info = request.film->info;
   const bool is_adaptive = claimed == auto_rendition;
   const bool has_choice = is_adaptive || std::ranges::any_of(info.renditions, &Rendition::can_be_burnt_in);
-  auto link = std::make_shared<Link>(LinkPolicy(is_adaptive ? list_link_videos(info).front() : claimed, has_choice),
-                                     Condition(loop_));
+  RenditionId default_video = claimed;
+  if (is_adaptive) {
+    // VLC requests its other tracks first, and they must not start the encoder of a variant that it does not choose.
+    default_video =
+        info.find_rendition(source_rendition) != nullptr ? source_rendition : list_link_videos(info).front();
+  }
+  auto link = std::make_shared<Link>(LinkPolicy(default_video, has_choice), Condition(loop_));
   links_.insert(request.id.key, link, 1);
   return link;
 }

@@ -1,7 +1,5 @@
 #include "edge/links/link_translation.hpp"
 
-#include <utility>
-
 #include "edge/links/segment_names.hpp"
 #include "media/dash_subtitles.hpp"
 #include "media/mp4_fragment.hpp"
@@ -17,10 +15,9 @@ bool has_same_segments(const Timeline& left, const Timeline& right) {
 }
 
 /// The last segment of `previous` covers whatever `current` has after it.
-SegmentRange find_covering_range(const Timeline& previous, SegmentRange range, const Timeline& current) {
-  const SegmentIndex first = current.find_segment(previous.get_segment_start_s(range.begin));
-  const double last_frame_s = previous.get_frame_time_s(previous.get_first_frame(range.end) - 1);
-  return {first, range.end == previous.get_end() ? current.get_end() : current.find_segment(last_frame_s) + 1};
+SegmentIndex find_covering_end(const Timeline& previous, SegmentIndex end, const Timeline& current) {
+  const double last_frame_s = previous.get_frame_time_s(previous.get_first_frame(end) - 1);
+  return end == previous.get_end() ? current.get_end() : current.find_segment(last_frame_s) + 1;
 }
 
 }  // namespace
@@ -53,9 +50,9 @@ Bytes apply_link_timescale(const ViewingClaims& claims, const FilmInfo& info, co
   return Bytes(convert_timescale(bytes.view(), get_video_timescale(info.timeline), claims.video_timescale));
 }
 
-std::string translate_segment_path(const FilmInfo& previous, const Timeline& current, const RenditionId& rendition,
-                                   const RenditionId& successor, const std::string& name, TranslationOptions options,
-                                   TranslationCursor& cursor) {
+std::optional<std::string> translate_segment_path(const FilmInfo& previous, const Timeline& current,
+                                                  const RenditionId& rendition, const RenditionId& successor,
+                                                  const std::string& name, TranslationOptions options) {
   const Timeline& timeline = previous.timeline;
   const RenditionKind kind = previous.get_rendition(rendition).kind;
   for (const std::string_view prefix : {keyframe_name_prefix, dash_subtitles_prefix}) {
@@ -71,12 +68,20 @@ std::string translate_segment_path(const FilmInfo& previous, const Timeline& cur
   if (!options.needs_parameter_sets && has_same_segments(timeline, current)) {
     return fmt::format("{}/{}", successor, name);
   }
-  SegmentRange span = find_covering_range(timeline, range, current);
-  const TranslationCursor last = std::exchange(cursor, {range.end, span.end});
-  const bool continues = last.previous_end == range.begin && (last.current_end < span.end || options.prefers_gap);
-  span.begin = continues ? last.current_end : current.find_decoding_start(successor, span.begin);
-  return span.empty() ? fmt::format("gap.{}", get_segment_extension(kind))
-                      : fmt::format("{}/{}", successor, format_span_name(span, kind));
+  const auto translate_boundary = [&](SegmentIndex index) {
+    return index == timeline.get_end()
+               ? current.get_end()
+               : current.find_decoding_start(successor, current.find_segment(timeline.get_segment_start_s(index)));
+  };
+  SegmentRange span{translate_boundary(range.begin), translate_boundary(range.end)};
+  // A subtitle entry must have every cue of its film time.
+  if (kind == RenditionKind::subtitles || (span.empty() && options.repeats_segments)) {
+    span.end = find_covering_end(timeline, range.end, current);
+  }
+  if (span.empty()) {
+    return std::nullopt;
+  }
+  return fmt::format("{}/{}", successor, format_span_name(span, kind));
 }
 
 }  // namespace playhead

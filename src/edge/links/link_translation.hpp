@@ -21,25 +21,20 @@ std::optional<RenditionId> translate_rendition(const FilmInfo& previous, const F
 Bytes apply_link_timescale(const ViewingClaims& claims, const FilmInfo& info, const RenditionId& rendition,
                            Bytes bytes);
 
-/// The ends of a track's latest translated entry.
-struct TranslationCursor {
-  /// In the previous timeline; negative before the first entry.
-  SegmentIndex previous_end{-1};
-  SegmentIndex current_end;
-};
-
 struct TranslationOptions {
   /// The player's init segment differs from that of the successor, so the result must be a span.
   bool needs_parameter_sets = false;
-  /// The player would show a repeated segment twice, and accepts an entry without samples.
-  bool prefers_gap = false;
+  /// An entry without segments of its own gets those that cover it.
+  bool repeats_segments = false;
 };
 
-/// Returns the path, relative to the viewing, of the segments of `successor` that cover the film time of `name` in
-/// `rendition`, and advances `cursor`. They begin at `cursor` if the entry continues there, and otherwise where
-/// decoding can start. Throws ErrorCode::not_found for an invalid `name`.
-std::string translate_segment_path(const FilmInfo& previous, const Timeline& current, const RenditionId& rendition,
-                                   const RenditionId& successor, const std::string& name, TranslationOptions options,
-                                   TranslationCursor& cursor);
+/// Returns the path, relative to the viewing, of the segments of `successor` that replace `name` in `rendition`, or
+/// nullopt if there are none. Throws ErrorCode::not_found for an invalid `name`.
+///
+/// Each boundary between entries moves back to where decoding can start. So consecutive entries have each segment once,
+/// a player can seek to any of them, and the result depends on no earlier request.
+std::optional<std::string> translate_segment_path(const FilmInfo& previous, const Timeline& current,
+                                                  const RenditionId& rendition, const RenditionId& successor,
+                                                  const std::string& name, TranslationOptions options);
 
 }  // namespace playhead

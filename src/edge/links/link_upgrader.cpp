@@ -2,6 +2,8 @@
 
 #include "coordination/ownership.hpp"
 #include "edge/admin/film_api.hpp"
+#include "edge/links/link_playlists.hpp"
+#include "edge/links/segment_names.hpp"
 #include "edge/links/stock_players.hpp"
 #include "edge/viewing/media_api.hpp"
 #include "indexing/move_indexer.hpp"
@@ -22,11 +24,6 @@ bool has_playlists(const ViewingClaims& claims) {
 /// See FilmRecord::get_track_profile().
 bool has_index_corrections(const ProfileId& profile) { return profile.value.find('~') != std::string::npos; }
 
-std::string get_last_name(const ApiRequest& request) {
-  const std::string_view target = request.http.target;
-  return std::string(target.substr(target.rfind('/', target.find('?')) + 1));
-}
-
 }  // namespace
 
 Task<HttpResponse> LinkUpgrader::upgrade_or_handle(Handler handler, const ApiRequest& request) {
@@ -43,7 +40,7 @@ Task<HttpResponse> LinkUpgrader::upgrade_or_handle(Handler handler, const ApiReq
     if (!is_retryable(error.get_code())) {
       throw;
     }
-    co_return make_retry_redirect(error, get_last_name(request));
+    co_return make_retry_redirect(error, get_last_name(request.http.target));
   }
 }
 
@@ -72,20 +69,24 @@ Task<HttpResponse> LinkUpgrader::redirect_to_successor(const ApiRequest& request
   if (!request.path_parameters.contains("rendition")) {
     claims.video_timescale = 0;
     co_return make_temporary_redirect(
-        fmt::format("../{}/{}", sign_viewing_id(secrets_, claims).text, get_last_name(request)));
+        fmt::format("../{}/{}", sign_viewing_id(secrets_, claims).text, get_last_name(request.http.target)));
   }
   const auto previous = co_await load_previous_info(id.claims.profile, film, request.disconnected);
   if (const int timescale = get_video_timescale(previous->timeline);
       claims.video_timescale == 0 && timescale != get_video_timescale(film->info.timeline)) {
     claims.video_timescale = timescale;
   }
-  const std::string path = co_await translate_track_path(request, previous, film);
-  co_return make_temporary_redirect(fmt::format("../../{}/{}", sign_viewing_id(secrets_, claims).text, path));
+  const std::optional<std::string> path = co_await translate_track_path(request, previous, film);
+  if (!path) {
+    co_return refuse_request(Error(ErrorCode::not_planned,
+                                   "the film has moved to other cuts, and a later entry has the frames of this one"));
+  }
+  co_return make_temporary_redirect(fmt::format("../../{}/{}", sign_viewing_id(secrets_, claims).text, *path));
 }
 
-Task<std::string> LinkUpgrader::translate_track_path(const ApiRequest& request,
-                                                     std::shared_ptr<const FilmInfo> previous,
-                                                     std::shared_ptr<const FilmRecord> film) {
+Task<std::optional<std::string>> LinkUpgrader::translate_track_path(const ApiRequest& request,
+                                                                    std::shared_ptr<const FilmInfo> previous,
+                                                                    std::shared_ptr<const FilmRecord> film) {
   const ViewingClaims& claims = request.viewing.value().claims;
   const RenditionId rendition(request.path_parameters.at("rendition"));
   const std::optional<RenditionId> successor = translate_rendition(*previous, film->info, rendition);
@@ -97,19 +98,30 @@ Task<std::string> LinkUpgrader::translate_track_path(const ApiRequest& request,
     throw make_profile_change_error();
   }
   if (segment == request.path_parameters.end()) {
-    co_return fmt::format("{}/{}", *successor, get_last_name(request));
+    co_return fmt::format("{}/{}", *successor, get_last_name(request.http.target));
   }
   film = co_await indexes_.load_timeline(film, loop_.now() + index_timeout, request.disconnected);
-  const bool needs_parameter_sets =
-      film->info.get_rendition(*successor).is_transcode() &&
-      !co_await has_same_init_segment({film->id, claims.profile, rendition}, film->make_track(*successor));
-  const std::tuple key(request.viewing.value().key, claims.profile, film->make_track(*successor));
-  TranslationCursor cursor = cursors_.find(key).value_or(TranslationCursor());
-  const TranslationOptions options{needs_parameter_sets, !identify_player(request.http).can_switch};
-  const std::string path =
-      translate_segment_path(*previous, film->info.timeline, rendition, *successor, segment->second, options, cursor);
-  cursors_.insert(key, cursor, 1);
-  co_return path;
+  const Rendition& track = film->info.get_rendition(*successor);
+  // A SubtitledVideo has the init segment of its plain transcode.
+  const TrackKey previous_track{film->id, claims.profile, previous->get_rendition(rendition).id};
+  const PlayerTraits player = identify_player(request.http);
+  const TranslationOptions options{
+      track.is_transcode() && !co_await has_same_init_segment(previous_track, film->make_track(track.id)),
+      player.empty_entry_reply == EmptyEntryReply::repetition ||
+          (player.empty_entry_reply == EmptyEntryReply::time_marker && track.kind == RenditionKind::video)};
+  const std::optional<std::string> path =
+      translate_segment_path(*previous, film->info.timeline, rendition, *successor, segment->second, options);
+  if (player.empty_entry_reply == EmptyEntryReply::time_marker &&
+      (!path || get_last_name(*path).starts_with(span_name_prefix))) {
+    const SegmentIndex first = parse_plain_segment_name(segment->second, previous->timeline, track.kind).range.begin;
+    const std::int64_t time_ms = std::llround(1000 * previous->timeline.get_segment_start_s(first));
+    co_return append_query_parameter(path.value_or(fmt::format("{}/{}", *successor, marker_name)), marker_parameter,
+                                     std::to_string(time_ms));
+  }
+  if (!path) {
+    co_return player.empty_entry_reply == EmptyEntryReply::gap ? std::optional<std::string>("gap.m4s") : std::nullopt;
+  }
+  co_return request.get_query("default") == "false" ? append_query_parameter(*path, "default", "false") : *path;
 }
 
 Task<std::shared_ptr<const FilmInfo>> LinkUpgrader::load_previous_info(ProfileId profile,

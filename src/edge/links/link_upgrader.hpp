@@ -35,9 +35,11 @@ class LinkUpgrader {
  private:
   Task<> move_if_incomplete(std::shared_ptr<const FilmRecord> film, RenditionId rendition, std::stop_token stop);
   Task<HttpResponse> redirect_to_successor(const ApiRequest& request);
-  /// Returns what replaces the part of the request's path after the viewing id.
-  Task<std::string> translate_track_path(const ApiRequest& request, std::shared_ptr<const FilmInfo> previous,
-                                         std::shared_ptr<const FilmRecord> film);
+  /// Returns what replaces the part of the request's path after the viewing id, or nullopt for an entry that the
+  /// player must skip.
+  Task<std::optional<std::string>> translate_track_path(const ApiRequest& request,
+                                                        std::shared_ptr<const FilmInfo> previous,
+                                                        std::shared_ptr<const FilmRecord> film);
   Task<std::shared_ptr<const FilmInfo>> load_previous_info(ProfileId profile, std::shared_ptr<const FilmRecord> film,
                                                            std::stop_token stop);
   /// Returns the track profile of a replacement for the lost index of `profile`: the index of today's encoder profile,
@@ -53,8 +55,6 @@ class LinkUpgrader {
   FilmIndexes& indexes_;
   const Secrets& secrets_;
   LruCache<SegmentKey, std::shared_ptr<const FilmInfo>> previous_infos_{1024};
-  /// By link, previous profile and current track.
-  LruCache<std::tuple<ViewerKey, ProfileId, TrackKey>, TranslationCursor> cursors_{20'000};
 };
 
 /// Returns whether `location` is that of a redirect from a track of a link to its successor.

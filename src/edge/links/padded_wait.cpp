@@ -3,32 +3,49 @@
 #include "edge/api_request.hpp"
 #include "edge/links/link_upgrader.hpp"
 #include "edge/links/stock_players.hpp"
+#include "edge/viewing/media_api.hpp"
+#include "media/dash_subtitles.hpp"
+#include "media/mp4_fragment.hpp"
 
 namespace playhead {
 namespace {
 
-using namespace std::string_literals;
-
 constexpr std::string_view count_parameter = "?redirect_count=";
-constexpr std::int64_t max_libavformat_redirect_count = 6;
-constexpr std::int64_t max_vlc_redirect_count = 2;
+
+/// How a player is kept waiting.
+struct Padding {
+  /// The redirects that precede the padded body.
+  std::int64_t redirect_count = 0;
+  /// The content of each `free` box, and the longest time between two of them.
+  std::size_t size = 0;
+  Duration interval = link_progress_timeout;
+};
+
+constexpr Padding libavformat_padding{6};
+constexpr Padding vlc_padding{2};
+/// Shaka Player gives up after 10 s without a body, whatever the redirects, and then after 5 s without 16 kB.
+constexpr Padding script_padding{0, 20'000, 2s};
 /// A stopping host ends each hold at once.
 constexpr Duration retry_interval = 100ms;
 
 std::string_view get_path(std::string_view target) { return target.substr(0, target.find('?')); }
 
 /// Returns nullopt for a player that repeats a failed request, or for a request whose body cannot be padded.
-std::optional<std::int64_t> find_redirect_limit(const HttpRequest& request) {
+std::optional<Padding> choose_padding(const HttpRequest& request) {
   const std::string_view range = get_header(request.headers, "range");
   const std::string_view uncounted = std::string_view(request.target).substr(0, request.target.find(count_parameter));
-  if (request.method != "GET" || !uncounted.ends_with(".m4s") || (!range.empty() && range != "bytes=0-")) {
+  if (request.method != "GET" || !uncounted.ends_with(".m4s") ||
+      get_last_name(uncounted).starts_with(dash_subtitles_prefix) || (!range.empty() && range != "bytes=0-")) {
     return std::nullopt;
   }
   const PlayerTraits player = identify_player(request);
   if (player.ends_track_after_refusals) {
-    return max_vlc_redirect_count;
+    return vlc_padding;
   }
-  return player.is_libavformat ? std::optional(max_libavformat_redirect_count) : std::nullopt;
+  if (player.needs_early_body) {
+    return script_padding;
+  }
+  return player.is_libavformat ? std::optional(libavformat_padding) : std::nullopt;
 }
 
 std::int64_t get_redirect_count(std::string_view target) {
@@ -47,13 +64,31 @@ std::string resolve_location(std::string_view target, std::string_view location)
   return fmt::format("{}/{}", directory, location);
 }
 
-Task<> write_padded_segment(EventLoop& loop, RequestDispatcher dispatch, HttpRequest request,
+Task<HttpResponse> repeat_request(EventLoop& loop, RequestDispatcher dispatch, HttpRequest request,
+                                  std::stop_token disconnected) {
+  co_await loop.sleep_for(retry_interval, disconnected);
+  co_return co_await dispatch(std::move(request), std::move(disconnected));
+}
+
+Task<bool> wait_until_ready(Future<HttpResponse> response, TimePoint deadline) {
+  try {
+    co_await response.get(deadline);
+  } catch (const Error&) {
+    co_return response.is_ready();
+  }
+  co_return true;
+}
+
+Task<> write_padded_segment(EventLoop& loop, RequestDispatcher dispatch, HttpRequest request, Padding padding,
                             std::stop_token disconnected, BodyStream::Writer write) {
+  const Bytes box(encode_box("free", std::string(padding.size, 0)));
   HttpResponse response;
   do {
-    co_await write(Bytes("\0\0\0\10free"s));
-    co_await loop.sleep_for(retry_interval, disconnected);
-    response = co_await dispatch(request, disconnected);
+    const auto repeated = start_task(loop, repeat_request(loop, dispatch, request, disconnected));
+    do {
+      co_await write(box);
+    } while (!co_await wait_until_ready(repeated, loop.now() + padding.interval));
+    response = repeated.get_result();
     if (response.status == 307) {
       request.target = resolve_location(request.target, response.headers.at("Location"));
     }
@@ -68,8 +103,8 @@ Task<> write_padded_segment(EventLoop& loop, RequestDispatcher dispatch, HttpReq
 
 Task<HttpResponse> dispatch_with_padding(EventLoop& loop, RequestDispatcher dispatch, HttpRequest request,
                                          std::stop_token disconnected) {
-  const std::optional<std::int64_t> redirect_limit = find_redirect_limit(request);
-  if (!redirect_limit) {
+  const std::optional<Padding> padding = choose_padding(request);
+  if (!padding) {
     co_return co_await dispatch(std::move(request), std::move(disconnected));
   }
   HttpResponse response = co_await dispatch(request, disconnected);
@@ -78,17 +113,21 @@ Task<HttpResponse> dispatch_with_padding(EventLoop& loop, RequestDispatcher disp
   }
   const std::int64_t redirect_count = get_redirect_count(request.target);
   std::string& location = response.headers.at("Location");
-  if (redirect_count < *redirect_limit) {
-    if (is_successor_location(location) ||
-        get_path(resolve_location(request.target, location)) == get_path(request.target)) {
+  const bool ends_hold = get_path(resolve_location(request.target, location)) == get_path(request.target);
+  if (padding->redirect_count == 0 && !ends_hold) {
+    co_return response;
+  }
+  if (redirect_count < padding->redirect_count) {
+    if (ends_hold || is_successor_location(location)) {
       location = fmt::format("{}{}{}", get_path(location), count_parameter, redirect_count + 1);
     }
     co_return response;
   }
   request.target = resolve_location(request.target, location);
-  HttpResponse padded{200, {{"Content-Type", "video/mp4"}, {"Cache-Control", "no-store"}}};
+  // nginx would hold back the padding until its buffer is full, and the player would time out.
+  HttpResponse padded{200, {{"Content-Type", "video/mp4"}, {"Cache-Control", "no-store"}, {"X-Accel-Buffering", "no"}}};
   padded.stream = BodyStream{std::nullopt, std::bind_front(&write_padded_segment, std::ref(loop), std::move(dispatch),
-                                                           std::move(request), std::move(disconnected))};
+                                                           std::move(request), *padding, std::move(disconnected))};
   // The player skips the rest of a body that is cut short, so the host waits for it through a pause.
   padded.unresumable_token = std::make_shared<int>();
   co_return padded;

@@ -14,11 +14,29 @@ namespace playhead {
 namespace {
 
 constexpr Duration stream_poll_interval = 20ms;
+/// nginx passes a response on only when a buffer of this size is full, and mpv gives up after 60 s without a byte.
+constexpr std::size_t padding_size = 64 << 10;
+
+/// Waits for `part`. Throws any other failure than the end of its hold.
+Task<bool> has_hold_expired(Future<Bytes> part, std::stop_token disconnected) {
+  try {
+    co_await part.get();
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::hold_timeout || disconnected.stop_requested()) {
+      throw;
+    }
+    co_return true;
+  }
+  co_return false;
+}
 
 /// Returns whether the player should choose another rendition instead of waiting.
-bool is_switch_refusal(const Error& error, TimePoint now, TimePoint switch_refusal_time) {
-  return is_probe_refusal(error) || (error.get_code() == ErrorCode::over_capacity && now >= switch_refusal_time &&
-                                     !error.get_details().value("available_renditions", Json()).empty());
+bool is_switch_refusal(const Error& error, TimePoint now, const SourceFormat& format) {
+  if (error.get_code() != ErrorCode::over_capacity || now < format.switch_refusal_time) {
+    return is_probe_refusal(error);
+  }
+  const auto available = error.get_details().value("available_renditions", std::vector<RenditionId>());
+  return std::ranges::find_first_of(available, format.fallback_videos) != available.end();
 }
 
 Bytes format_frames(const SegmentRequest& request, const Bytes& stored, const SourceFormat& format) {
@@ -46,8 +64,11 @@ Bytes format_frames(const SegmentRequest& request, const Bytes& stored, const So
 }
 
 Bytes format_segment(const SegmentRequest& request, const Bytes& stored, const SourceFormat& format) {
-  return apply_link_timescale(request.id.claims, request.film->info, request.key.track.rendition,
-                              format_frames(request, stored, format));
+  Bytes bytes = format_frames(request, stored, format);
+  if (!format.prefix.empty() && request.key.index == format.prefixed_index) {
+    bytes = Bytes(format.prefix + std::string(bytes.view()));
+  }
+  return apply_link_timescale(request.id.claims, request.film->info, request.key.track.rendition, std::move(bytes));
 }
 
 Task<Bytes> fetch_if_saved(SegmentService& segments, SegmentKey key) {
@@ -102,7 +123,8 @@ BodyStream PlainLinkAdapter::open_range(MeasuredRange range, ByteRange bytes) {
   return {bytes.size(), std::bind_front(&PlainLinkAdapter::write_range, this, std::move(range), bytes)};
 }
 
-Task<BodyStream> PlainLinkAdapter::stream_range(SegmentRequest request, SegmentRange range, SourceFormat format) {
+Task<BodyStream> PlainLinkAdapter::stream_range(SegmentRequest request, SegmentRange range, SourceFormat format,
+                                                Duration hold_timeout) {
   const Subscription progress = track_progress(request, range, format);
   request.key.index = range.begin;
   Bytes first = co_await deliver_admitted_part(request, range, format);
@@ -112,7 +134,7 @@ Task<BodyStream> PlainLinkAdapter::stream_range(SegmentRequest request, SegmentR
   }
   record_response(request, range);
   co_return BodyStream{std::nullopt, std::bind_front(&PlainLinkAdapter::write_parts, this, std::move(request), range,
-                                                     format, std::move(first))};
+                                                     format, hold_timeout, std::move(first))};
 }
 
 Task<SegmentIndex> PlainLinkAdapter::record_audio_request(SegmentRequest request, bool needs_result) {
@@ -126,14 +148,17 @@ Task<SegmentIndex> PlainLinkAdapter::record_audio_request(SegmentRequest request
 
 Task<Preroll> PlainLinkAdapter::find_preroll(SegmentRequest request, SegmentIndex point, bool needs_positive_offsets) {
   const Timeline& timeline = request.film->info.timeline;
-  if (const SegmentRange unsent = progress_.find_interrupted(request.id);
-      needs_positive_offsets && !unsent.empty() && unsent.end == point) {
+  const std::optional<SourceHistory> last = co_await source_histories_.find_history(request.id);
+  SegmentRange unsent = progress_.find_interrupted(request.id.key);
+  if (needs_positive_offsets && unsent.end != point && (!last || (last->range.end == point && !last->is_complete))) {
+    unsent = co_await progress_.fetch_interrupted(request.id, point);
+  }
+  if (needs_positive_offsets && !unsent.empty() && unsent.end == point) {
     if (const SegmentIndex start = timeline.find_preceding_seek_point(unsent.begin);
         timeline.get_segment_start_s(start) >= timeline.get_segment_start_s(point) - max_link_preroll_s) {
       co_return Preroll{co_await find_decoding_start(request, start, point), unsent.begin};
     }
   }
-  const std::optional<SourceHistory> last = co_await source_histories_.find_history(request.id);
   // VLC requests the audio first, which reveals a seek to the next interval.
   const bool has_sought = last && !needs_positive_offsets && last->sought_audio_index >= point;
   if (!last || (last->range.end == point && !has_sought)) {
@@ -252,8 +277,8 @@ Task<> PlainLinkAdapter::write_range(MeasuredRange range, ByteRange bytes, BodyS
   }
 }
 
-Task<> PlainLinkAdapter::write_parts(SegmentRequest request, SegmentRange range, SourceFormat format, Bytes part,
-                                     BodyStream::Writer write) {
+Task<> PlainLinkAdapter::write_parts(SegmentRequest request, SegmentRange range, SourceFormat format,
+                                     Duration hold_timeout, Bytes part, BodyStream::Writer write) {
   ++stream_count_;
   const ScopeExit end_of_stream([this] { --stream_count_; });
   const double bytes_per_second =
@@ -261,11 +286,18 @@ Task<> PlainLinkAdapter::write_parts(SegmentRequest request, SegmentRange range,
   const Subscription progress = track_progress(request, range, format);
   co_await begin_part(request, range.end, format);
   while (++request.key.index < range.end) {
-    request.deadline = loop_.now() + link_progress_timeout;
-    const auto next = start_task(loop_, deliver_admitted_part(request, range, format));
+    const auto start_hold = [&] {
+      request.deadline = loop_.now() + hold_timeout;
+      return start_task(loop_, deliver_admitted_part(request, range, format));
+    };
+    Future<Bytes> next = start_hold();
     // libavformat ends the film if a crash cuts a body short before its first sample.
     co_await write_until_ready(write, part, bytes_per_second, next, loop_, find_sample_data_offset(part.view()));
-    part = co_await next.get();
+    while (co_await has_hold_expired(next, request.disconnected)) {
+      co_await write(Bytes(encode_box("free", std::string(padding_size, 0))));
+      next = start_hold();
+    }
+    part = next.get_result();
     co_await begin_part(request, range.end, format);
   }
   co_await write(part);
@@ -279,12 +311,12 @@ Task<Bytes> PlainLinkAdapter::deliver_admitted_part(SegmentRequest request, Segm
 /// Returns the requested segment of `range`.
 Task<Bytes> PlainLinkAdapter::deliver_part(SegmentRequest request, SegmentRange range, SourceFormat format) {
   try {
-    co_return format_segment(request, co_await retry_until_deadline(request, format.switch_refusal_time), format);
+    co_return format_segment(request, co_await retry_until_deadline(request, format), format);
   } catch (const Error& error) {
     if (format.fills_damaged_audio && error.get_code() == ErrorCode::source_damaged) {
       co_return make_silent_segment(request.film->info.timeline, request.key.index);
     }
-    if (is_switch_refusal(error, loop_.now(), format.switch_refusal_time)) {
+    if (is_switch_refusal(error, loop_.now(), format)) {
       throw;
     }
     // The other segments of an interval still decode, which is the best for a player that cannot switch.
@@ -298,13 +330,13 @@ Task<Bytes> PlainLinkAdapter::deliver_part(SegmentRequest request, SegmentRange 
   co_return Bytes();
 }
 
-Task<Bytes> PlainLinkAdapter::retry_until_deadline(const SegmentRequest& request, TimePoint switch_refusal_time) {
+Task<Bytes> PlainLinkAdapter::retry_until_deadline(const SegmentRequest& request, const SourceFormat& format) {
   for (ExponentialBackoff backoff(100ms, 400ms);;) {
     try {
       co_return co_await steer_and_deliver(request, false);
     } catch (const Error& error) {
       if (!is_retryable(error.get_code()) || loop_.now() >= request.deadline ||
-          is_switch_refusal(error, loop_.now(), switch_refusal_time)) {
+          is_switch_refusal(error, loop_.now(), format)) {
         throw;
       }
     }

@@ -13,7 +13,7 @@ namespace playhead {
 /// The most film time by which a response may begin before the keyframe interval that a player has sought.
 inline constexpr double max_link_preroll_s = 30;
 
-/// A response that has begun is aborted after this time without a byte. Players give up no later.
+/// The longest hold of a request that can be neither redirected nor padded. Players give up no later.
 inline constexpr Duration link_progress_timeout = 60s;
 
 /// How a response presents the segments of `source`; see media/source_segment.hpp.
@@ -28,10 +28,14 @@ struct SourceFormat {
   bool fills_damaged_audio = false;
   /// See PlayerTraits::needs_clipped_cues.
   bool clips_cues = false;
-  /// From then on, ErrorCode::over_capacity is passed on if another rendition is available.
+  /// From then on, ErrorCode::over_capacity is passed on if one of `fallback_videos` is available.
   TimePoint switch_refusal_time = no_deadline;
+  std::vector<RenditionId> fallback_videos;
   /// NAL units that precede the first sample of each segment of a transcode, for a player with another init segment.
   std::string parameter_sets;
+  /// Bytes that precede the segment `prefixed_index`.
+  std::string prefix;
+  SegmentIndex prefixed_index;
 };
 
 /// What must precede the keyframe interval that a player has requested.
@@ -73,13 +77,13 @@ class PlainLinkAdapter {
   /// Returns `bytes` of the concatenated segments. The body holds one segment at a time.
   BodyStream open_range(MeasuredRange range, ByteRange bytes);
   /// Streams `range`, and returns once the first segment is there, so that the player
-  /// decodes while the others are made. The body is aborted if one of them fails or takes `link_progress_timeout`.
-  Task<BodyStream> stream_range(SegmentRequest request, SegmentRange range, SourceFormat format);
+  /// decodes while the others are made. Each further hold ends in padding. The body is aborted if a segment fails.
+  Task<BodyStream> stream_range(SegmentRequest request, SegmentRange range, SourceFormat format, Duration hold_timeout);
   /// Returns the seek point at which the picture of `source` continues if the request follows a seek there, and
   /// otherwise the requested index. Unless `needs_result`, it returns the latter without waiting for the link's home.
   Task<SegmentIndex> record_audio_request(SegmentRequest request, bool needs_result);
   /// Returns a pre-roll that begins before `point` of `source` if that turns out to be no random access point and the
-  /// player may have sought, or if this host's previous process has cut the preceding response short.
+  /// player may have sought, or if the end of a host's process has cut the preceding response short.
   Task<Preroll> find_preroll(SegmentRequest request, SegmentIndex point, bool needs_positive_offsets);
   /// Returns where decoding must start if saved segments of `source` show that the seek point for `position_s` is no
   /// random access point. It steers nothing.
@@ -102,7 +106,7 @@ class PlainLinkAdapter {
   /// Returns the latest playable seek point up to `start`, or the earliest that a pre-roll for `point` may have.
   Task<SegmentIndex> find_decoding_start(SegmentRequest request, SegmentIndex start, SegmentIndex point);
   Task<> wait_until(std::function<bool()> condition, Duration timeout);
-  Task<> write_parts(SegmentRequest request, SegmentRange range, SourceFormat format, Bytes part,
+  Task<> write_parts(SegmentRequest request, SegmentRange range, SourceFormat format, Duration hold_timeout, Bytes part,
                      BodyStream::Writer write);
   Task<> write_range(MeasuredRange range, ByteRange bytes, BodyStream::Writer write);
   void record_response(const SegmentRequest& request, SegmentRange range);
@@ -112,7 +116,7 @@ class PlainLinkAdapter {
   Task<> begin_part(SegmentRequest request, SegmentIndex end, SourceFormat format);
   Task<Bytes> deliver_admitted_part(SegmentRequest request, SegmentRange range, SourceFormat format);
   Task<Bytes> deliver_part(SegmentRequest request, SegmentRange range, SourceFormat format);
-  Task<Bytes> retry_until_deadline(const SegmentRequest& request, TimePoint switch_refusal_time);
+  Task<Bytes> retry_until_deadline(const SegmentRequest& request, const SourceFormat& format);
   Task<Bytes> steer_and_deliver(SegmentRequest request, bool is_preview);
 
   EventLoop& loop_;

@@ -8,6 +8,10 @@ namespace playhead {
 
 inline constexpr std::string_view audio_preroll_prefix = "interval-to-";
 inline constexpr std::string_view span_name_prefix = "span-";
+/// An entry that has only a time marker.
+inline constexpr std::string_view marker_name = "marker.m4s";
+/// The query parameter with the film time of the marker that precedes an entry; see make_time_marker().
+inline constexpr const char* marker_parameter = "marker_ms";
 
 // Each parser throws ErrorCode::not_found.
 

@@ -27,7 +27,10 @@ PlayerTraits identify_player(const HttpRequest& request) {
   const std::string_view user_agent = get_header(request.headers, "user-agent");
   if (user_agent.starts_with("AppleCoreMedia/")) {
     // It gives up on a segment after about one target duration, which is at least 6 s.
-    return {.follows_media_redirects = false, .max_hold = 5s};
+    return {.follows_media_redirects = false,
+            .needs_single_video_codec = false,
+            .has_content_steering = true,
+            .max_hold = 5s};
   }
   if (user_agent.starts_with("VLC/")) {
     return {.start_method = link_file,
@@ -35,10 +38,17 @@ PlayerTraits identify_player(const HttpRequest& request) {
             .can_switch = false,
             .follows_redirect_after_seek = false,
             .ends_track_after_refusals = true,
-            .all_frames_lead = DecodingLead::none};
+            .all_frames_lead = DecodingLead::none,
+            .needs_aligned_variants = true,
+            .reads_subtitles_from_link_file = true,
+            .empty_entry_reply = EmptyEntryReply::gap};
   }
   if (user_agent.starts_with("GStreamer ")) {
-    return {.all_frames_lead = DecodingLead::minimal, .needs_clipped_cues = true};
+    return {.start_method = shortened_playlists,
+            .can_switch = false,
+            .all_frames_lead = DecodingLead::minimal,
+            .needs_clipped_cues = true,
+            .empty_entry_reply = EmptyEntryReply::time_marker};
   }
   const bool is_mpv = user_agent.starts_with("libmpv") || user_agent.starts_with("mpv ");
   const bool is_ffmpeg = user_agent.starts_with("Lavf/");
@@ -51,15 +61,30 @@ PlayerTraits identify_player(const HttpRequest& request) {
             .reads_start_from_link_file = is_kodi,
             .can_switch = false,
             .is_mpv = is_mpv,
-            .resumes_file = !is_ffmpeg};
+            .resumes_file = !is_ffmpeg,
+            .empty_entry_reply = EmptyEntryReply::refusal};
   }
   const bool is_chromium = user_agent.find("Chrome/") != std::string_view::npos;
-  // A script, such as hls.js, cannot set Accept-Encoding.
-  if (is_chromium && get_header(request.headers, "accept-encoding").ends_with("identity;q=1, *;q=0")) {
-    return {.start_method = shortened_playlists, .is_chromium = true, .needs_single_video_codec = true};
+  // A script, such as hls.js, cannot set Accept-Encoding. Chromium's own player sets it only for playlists, and
+  // requests each segment as a range.
+  if (is_chromium && (get_header(request.headers, "accept-encoding").ends_with("identity;q=1, *;q=0") ||
+                      get_header(request.headers, "range") == "bytes=0-")) {
+    return {.start_method = shortened_playlists,
+            .can_switch = false,
+            .is_chromium = true,
+            .needs_aligned_variants = true,
+            .needs_early_body = true,
+            .empty_entry_reply = EmptyEntryReply::gap};
   }
-  // hls.js retries a 503 for half a minute before it switches.
-  return {.switch_status = user_agent.starts_with("Mozilla/") ? 429 : 503, .is_chromium = is_chromium};
+  if (user_agent.starts_with("Mozilla/")) {
+    // hls.js retries a 503 for half a minute before it switches.
+    return {.switch_status = 429,
+            .is_chromium = is_chromium,
+            .needs_single_video_codec = false,
+            .has_content_steering = true,
+            .needs_early_body = true};
+  }
+  return {.is_chromium = is_chromium};
 }
 
 std::string format_link_file(std::string title, const std::string& url, double start_s, double duration_s) {

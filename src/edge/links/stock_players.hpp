@@ -16,7 +16,22 @@ enum class StartMethod {
   shortened_playlists
 };
 
-/// What a plain link must do differently for the player that has sent a request.
+/// What a player survives in place of an entry that has no samples of its own; see translate_segment_path().
+enum class EmptyEntryReply {
+  /// The segments that cover the entry, which the player gets again with a later entry.
+  repetition,
+  /// A body without samples.
+  gap,
+  /// For audio, a fragment without samples that has the entry's time. For video, a repetition, because a small body
+  /// makes GStreamer switch and skip the entry. Each span begins with such a fragment too, because GStreamer looks for
+  /// the entry that has the time of a body's first fragment, and loads that instead.
+  time_marker,
+  /// A refusal, after which it requests the next entry.
+  refusal
+};
+
+/// What a plain link must do differently for the player that has sent a request. The defaults are those of an unknown
+/// player, whose playlist has only what every tested player survives.
 struct PlayerTraits {
   /// libavformat reads two segments of every variant and then never switches. It also delays every frame by the largest
   /// negative composition offset that it has read, but not the audio.
@@ -27,7 +42,7 @@ struct PlayerTraits {
   StartMethod start_method = StartMethod::start_tag;
   /// VLC and Kodi do, and then get the whole film. Kodi takes only a URL that ends in .m3u for such a file.
   bool reads_start_from_link_file = false;
-  /// It chooses another variant when a segment is refused with `switch_status`.
+  /// It chooses another variant when a segment is refused with `switch_status`. Any other player waits.
   bool can_switch = true;
   int switch_status = 503;
   /// Apple's authoring rules forbid redirects of media requests.
@@ -46,8 +61,19 @@ struct PlayerTraits {
   bool needs_clipped_cues = false;
   /// Chromium's decoders cannot start at a recovery point.
   bool is_chromium = false;
-  /// Chromium's own HLS player switches between variants with different video codecs, and then fails.
-  bool needs_single_video_codec = false;
+  /// Chromium's own HLS player and GStreamer switch between variants with different video codecs, and then fail.
+  bool needs_single_video_codec = true;
+  /// VLC and Chromium's own player switch by entry number, and VLC keeps its parameter sets unless the picture's size
+  /// changes. So they cannot switch between `source` and a transcode.
+  bool needs_aligned_variants = false;
+  /// A player without content steering takes the pathways for variants, and so depends on each of their hosts.
+  bool has_content_steering = false;
+  /// VLC ignores DEFAULT=YES for subtitles, and reads the track from an .m3u file.
+  bool reads_subtitles_from_link_file = false;
+  /// Shaka Player fails after two requests without a body for 10 s. Its requests do not differ from other scripts'.
+  /// Chromium's own player fails after 20 redirects.
+  bool needs_early_body = false;
+  EmptyEntryReply empty_entry_reply = EmptyEntryReply::repetition;
   Duration max_hold = Duration::max();
 };
 

@@ -80,13 +80,16 @@ SourceFormat choose_format(const ApiRequest& request, const SegmentRequest& segm
   const std::string& text = request.path_parameters.at("segment");
   const bool is_interval = text.starts_with(interval_name_prefix) ||
                            (text.starts_with(span_name_prefix) && segment.key.track.rendition == source_rendition);
-  const bool can_switch = segment.id.claims.plain_rendition == auto_rendition && player.can_switch;
+  const bool can_switch =
+      kind == RenditionKind::video && segment.id.claims.plain_rendition == auto_rendition && player.can_switch;
   return {.needs_positive_offsets = kind == RenditionKind::video && is_interval && player.is_libavformat,
           .all_frames_lead = segment.key.track.rendition == source_rendition ? player.all_frames_lead : std::nullopt,
           .hidden = name.hidden,
           .fills_damaged_audio = kind == RenditionKind::audio && name.range.size() > 1,
           .clips_cues = kind == RenditionKind::subtitles && player.needs_clipped_cues,
-          .switch_refusal_time = kind == RenditionKind::video && can_switch ? now + switch_refusal_delay : no_deadline};
+          .switch_refusal_time = can_switch ? now + switch_refusal_delay : no_deadline,
+          .fallback_videos = can_switch ? list_fallback_videos(player, segment.film->info, segment.key.track.rendition)
+                                        : std::vector<RenditionId>()};
 }
 
 /// Returns the redirect by which a plain link's player continues after `error` for segment `index`, or throws `error`.
@@ -112,10 +115,14 @@ HttpResponse redirect_after_error(const ApiRequest& request, const Error& error,
   if (!is_end_of_hold(error)) {
     throw Error(error);
   }
-  return make_retry_redirect(error, request.path_parameters.at("segment"));
+  return make_retry_redirect(error, get_last_name(request.http.target));
 }
 
 }  // namespace
+
+std::string get_last_name(std::string_view target) {
+  return std::string(target.substr(target.rfind('/', target.find('?')) + 1));
+}
 
 HttpResponse make_temporary_redirect(const std::string& location) {
   return {307, {{"Location", location}, {"Cache-Control", "no-store"}}};
@@ -136,7 +143,8 @@ Task<HttpResponse> MediaApi::get_master_playlist(const ApiRequest& request) {
   }
   const PlayerTraits player = identify_player(request.http);
   const PlainListing listing = make_plain_listing(request, film->info, *id.claims.plain_rendition);
-  if (listing.start_s > 0 && player.start_method == StartMethod::link_file) {
+  if ((listing.start_s > 0 && player.start_method == StartMethod::link_file) ||
+      (request.get_query("selected") != "true" && !format_subtitle_option(request, film->info).empty())) {
     co_return co_await get_link_file(request);
   }
   const bool begins_later = listing.start_s > 0 && player.start_method == StartMethod::shortened_playlists;
@@ -148,7 +156,7 @@ Task<HttpResponse> MediaApi::get_master_playlist(const ApiRequest& request) {
   LinkOffer offer = make_link_offer(
       request, playable, claimed,
       claimed == auto_rendition ? co_await rendition_filter_.list_unsustainable(film) : std::set<RenditionId>());
-  if (player.can_switch) {
+  if (player.has_content_steering) {
     offer.pathways = content_steering_.list_pathways(id);
   }
   if (player.needs_dash) {
@@ -174,13 +182,18 @@ Task<HttpResponse> MediaApi::get_link_file(const ApiRequest& request) {
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request);
   const PlainListing listing =
       make_plain_listing(request, film->info, id.claims.plain_rendition.value_or(RenditionId()));
-  const bool states_start = listing.start_s > 0 && identify_player(request.http).reads_start_from_link_file;
-  const std::string url = append_track_choice(
+  const PlayerTraits player = identify_player(request.http);
+  const bool states_start = listing.start_s > 0 && player.reads_start_from_link_file;
+  std::string entry = append_track_choice(
       request, viewing_api_.make_link_url(id, "master.m3u8", states_start ? 0 : get_start_ms(request)));
+  if (const std::string option = format_subtitle_option(request, film->info); !option.empty()) {
+    // Without the parameter, the master playlist would be this file again.
+    entry = option + append_query_parameter(entry, "selected", "true");
+  }
   const std::int64_t start_ms = states_start ? co_await find_playable_start_ms(request, film, listing) : 0;
   co_return make_link_file_response(
       film->title,
-      format_link_file(film->title, url, static_cast<double>(start_ms) / 1000, film->info.timeline.get_duration_s()));
+      format_link_file(film->title, entry, static_cast<double>(start_ms) / 1000, film->info.timeline.get_duration_s()));
 }
 
 Task<std::int64_t> MediaApi::find_playable_start_ms(const ApiRequest& request, std::shared_ptr<const FilmRecord> film,
@@ -277,6 +290,12 @@ Task<HttpResponse> MediaApi::get_plain_segment(const ApiRequest& request, Segmen
     if (kind == RenditionKind::subtitles && name.starts_with(dash_subtitles_prefix)) {
       co_return co_await get_dash_subtitles(request, segment);
     }
+    std::string marker = co_await load_time_marker(request, segment);
+    if (!marker.empty() && name == marker_name) {
+      co_return make_media_response(request.http, get_content_type(kind),
+                                    apply_link_timescale(segment.id.claims, segment.film->info,
+                                                         segment.key.track.rendition, Bytes(std::move(marker))));
+    }
     const PlayerTraits player = identify_player(request.http);
     const auto [range, hidden] = parse_plain_segment_name(name, timeline, kind);
     if (kind == RenditionKind::subtitles && range.size() > 1) {
@@ -284,6 +303,8 @@ Task<HttpResponse> MediaApi::get_plain_segment(const ApiRequest& request, Segmen
     }
     SourceFormat format = choose_format(request, segment, {range, hidden}, loop_.now());
     format.parameter_sets = co_await load_parameter_sets(segment, name);
+    format.prefix = std::move(marker);
+    format.prefixed_index = range.begin;
     if (!hidden.empty() && (!format.needs_positive_offsets || segment.key.track.rendition != source_rendition)) {
       throw Error(ErrorCode::not_found, fmt::format("'{:.100}' exists only in source for FFmpeg and mpv", name));
     }
@@ -302,31 +323,36 @@ Task<HttpResponse> MediaApi::get_plain_segment(const ApiRequest& request, Segmen
         co_return make_temporary_redirect(fmt::format("{}{}.m4s", audio_preroll_prefix, segment.key.index));
       }
     }
-    // Any other range needs the interval's size.
-    const std::string_view byte_range = get_header(request.http.headers, "range");
-    if (range.size() > 1 && player.is_mpv && (byte_range.empty() || byte_range == "bytes=0-")) {
-      HttpResponse response{200, {{"Content-Type", get_content_type(kind)}, {"Cache-Control", "no-store"}}};
-      response.stream = co_await plain_links_.stream_range(segment, range, format);
-      co_return co_await plain_links_.begin_response(segment, std::move(response));
-    }
-    if (range.size() > 1) {
-      MeasuredRange measured = co_await plain_links_.measure_range(segment, range, format);
-      auto [response, selected] = make_range_response(request.http, get_content_type(kind), measured.total_size);
-      if (selected) {
-        response.stream = plain_links_.open_range(std::move(measured), *selected);
-      }
-      co_return co_await plain_links_.begin_response(segment, std::move(response));
-    }
-    segment.key.index = range.begin;
-    const Bytes bytes = co_await plain_links_.deliver_segment(segment, format);
-    if (bytes.empty()) {
-      co_return make_temporary_redirect("../gap.vtt");
-    }
-    co_return co_await plain_links_.begin_response(segment,
-                                                   make_media_response(request.http, get_content_type(kind), bytes));
+    co_return co_await make_entry_response(request, segment, range, std::move(format));
   } catch (const Error& error) {
     co_return redirect_after_error(request, error, kind, segment);
   }
+}
+
+Task<HttpResponse> MediaApi::make_entry_response(const ApiRequest& request, SegmentRequest& segment, SegmentRange range,
+                                                 SourceFormat format) {
+  const char* content_type = get_content_type(segment.film->info.get_rendition(segment.key.track.rendition).kind);
+  // Any other range needs the interval's size.
+  const std::string_view byte_range = get_header(request.http.headers, "range");
+  if (range.size() > 1 && identify_player(request.http).is_mpv && (byte_range.empty() || byte_range == "bytes=0-")) {
+    HttpResponse response{200, {{"Content-Type", content_type}, {"Cache-Control", "no-store"}}};
+    response.stream = co_await plain_links_.stream_range(segment, range, format, hold_timeout_);
+    co_return co_await plain_links_.begin_response(segment, std::move(response));
+  }
+  if (range.size() > 1) {
+    MeasuredRange measured = co_await plain_links_.measure_range(segment, range, format);
+    auto [response, selected] = make_range_response(request.http, content_type, measured.total_size);
+    if (selected) {
+      response.stream = plain_links_.open_range(std::move(measured), *selected);
+    }
+    co_return co_await plain_links_.begin_response(segment, std::move(response));
+  }
+  segment.key.index = range.begin;
+  const Bytes bytes = co_await plain_links_.deliver_segment(segment, format);
+  if (bytes.empty()) {
+    co_return make_temporary_redirect("../gap.vtt");
+  }
+  co_return co_await plain_links_.begin_response(segment, make_media_response(request.http, content_type, bytes));
 }
 
 Task<std::shared_ptr<const FilmRecord>> MediaApi::wait_for_timeline(const ApiRequest& request,
@@ -351,8 +377,21 @@ Task<std::string> MediaApi::load_parameter_sets(const SegmentRequest& segment, c
       !segment.film->info.get_rendition(segment.key.track.rendition).is_transcode()) {
     co_return "";
   }
-  co_return extract_parameter_sets(
-      (co_await indexes_.load_init_segment(segment.key.track, segment.disconnected)).view());
+  co_return extract_parameter_sets((co_await load_init_segment(segment)).view());
+}
+
+Task<std::string> MediaApi::load_time_marker(const ApiRequest& request, const SegmentRequest& segment) {
+  const std::optional<std::int64_t> time_ms = request.find_query_integer(marker_parameter);
+  if (!time_ms || segment.film->info.get_rendition(segment.key.track.rendition).kind == RenditionKind::subtitles) {
+    co_return "";
+  }
+  co_return make_time_marker((co_await load_init_segment(segment)).view(), static_cast<double>(*time_ms) / 1000);
+}
+
+Task<Bytes> MediaApi::load_init_segment(const SegmentRequest& segment) {
+  // A SubtitledVideo has the init segment of its plain transcode.
+  const RenditionId& plain = segment.film->info.get_rendition(segment.key.track.rendition).id;
+  return indexes_.load_init_segment(segment.film->make_track(plain), segment.disconnected);
 }
 
 Task<HttpResponse> MediaApi::get_subtitle_span(const ApiRequest& request, SegmentRequest segment, SegmentRange range) {
@@ -369,8 +408,9 @@ Task<HttpResponse> MediaApi::get_dash_subtitles(const ApiRequest& request, Segme
   const std::string name = request.path_parameters.at("segment").substr(dash_subtitles_prefix.size());
   segment.key.index = parse_segment_name(name, timeline.get_segment_count(), RenditionKind::subtitles);
   const Bytes cues = co_await plain_links_.deliver_segment(segment, {});
-  co_return make_media_response(request.http, dash_subtitles_type,
-                                Bytes(format_dash_subtitles(cues.view(), timeline, segment.key.index)));
+  co_return make_media_response(
+      request.http, dash_subtitles_type,
+      Bytes(format_dash_subtitles(cues.view(), timeline, segment.key.index, request.get_query("default") != "false")));
 }
 
 Task<HttpResponse> MediaApi::get_keyframe(const ApiRequest& request, SegmentRequest segment) {

@@ -9,6 +9,8 @@
 
 namespace playhead {
 
+/// Returns the last name in the path of `target`, and its query.
+std::string get_last_name(std::string_view target);
 HttpResponse make_temporary_redirect(const std::string& location);
 /// FFmpeg and the players built on it skip a segment after a 503, but every player follows a redirect.
 HttpResponse make_retry_redirect(const Error& error, const std::string& segment_name);
@@ -46,8 +48,15 @@ class MediaApi {
 
  private:
   Task<HttpResponse> get_plain_segment(const ApiRequest& request, SegmentRequest segment, RenditionKind kind);
+  /// Returns the segments of `range`. If that is one, it sets the index of `segment`, which the caller needs after an
+  /// error.
+  Task<HttpResponse> make_entry_response(const ApiRequest& request, SegmentRequest& segment, SegmentRange range,
+                                         SourceFormat format);
   /// Returns them as NAL units if `name` is a span of a transcode, and otherwise nothing.
   Task<std::string> load_parameter_sets(const SegmentRequest& segment, const std::string& name);
+  /// Returns the time marker that the request asks for, or nothing.
+  Task<std::string> load_time_marker(const ApiRequest& request, const SegmentRequest& segment);
+  Task<Bytes> load_init_segment(const SegmentRequest& segment);
   Task<HttpResponse> get_subtitle_span(const ApiRequest& request, SegmentRequest segment, SegmentRange range);
   Task<HttpResponse> get_dash_subtitles(const ApiRequest& request, SegmentRequest segment);
   /// An entry of an I-frame playlist.

@@ -24,10 +24,11 @@ def start_nginx(environment: Environment, address: str, *hosts: Host, has_tls: b
     options = f"-x509 -newkey rsa:2048 -nodes -subj /CN=test -addext subjectAltName=IP:{address.split(':')[0]}"
     certificate = directory / "certificate.pem"
     run_command("openssl", "req", *options.split(), "-keyout", directory / "key.pem", "-out", certificate)
+    host_line = next(line for line in read_template("nginx.conf", {}).splitlines() if "127.0.0.1:8080" in line)
     replacements = {
         "443 ssl http2": f"{address} ssl http2" if has_tls else address,
         "/etc/ssl/playhead": directory,
-        "server 127.0.0.1:8080 ": "fail_timeout=30s; ".join(f"server {host.address} " for host in hosts),
+        host_line: "\n".join(host_line.replace("127.0.0.1:8080", host.address) for host in hosts),
     }
     site = read_template("nginx.conf", replacements)
     paths = "".join(f"{kind}_temp_path {directory};" for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))

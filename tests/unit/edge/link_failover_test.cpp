@@ -108,7 +108,8 @@ TEST_F(LinkFailoverTest, FormerHomeDoesNotPauseThePlayhead) {
 }
 
 TEST_F(LinkFailoverTest, MasterPlaylistNamesTheOtherHostsAndASteeringServerAmongThem) {
-  const HttpResponse response = wait_for_response(start_request(home, {"GET", link.path + "/master.m3u8"}));
+  const HttpResponse response =
+      wait_for_response(start_request(home, {"GET", link.path + "/master.m3u8", {{"user-agent", "Mozilla/5.0"}}}));
   for (const int host : others) {
     EXPECT_THAT(response.body.view(),
                 HasSubstr(fmt::format("\nhttp://{}{}/360p/index.m3u8", cluster.get_host_id(host), link.path)));

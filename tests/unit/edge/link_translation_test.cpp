@@ -1,5 +1,6 @@
 #include "edge/links/link_translation.hpp"
 
+#include <fmt/ranges.h>
 #include <gtest/gtest.h>
 
 #include "core/byte_order.hpp"
@@ -25,43 +26,58 @@ FilmInfo make_film(std::int64_t frame_count, TimelineCuts cuts) {
 }
 
 struct LinkTranslationTest : testing::Test {
-  std::string translate_name(const RenditionId& rendition, const std::string& name) {
+  std::string translate_name(const RenditionId& rendition, const std::string& name) const {
     const std::string path =
-        translate_segment_path(previous, current.timeline, rendition, rendition, name, options, cursor);
+        translate_segment_path(previous, current.timeline, rendition, rendition, name, options).value_or("none");
     return path.substr(path.find('/') + 1);
   }
 
   TranslationOptions options;
-  TranslationCursor cursor;
   FilmInfo previous = make_film(10, {{0, 2, 4, 6, 8}, {SegmentIndex(0), SegmentIndex(2), SegmentIndex(4)}});
   FilmInfo current = make_film(14, {{0, 3, 5, 8, 10, 12}, {SegmentIndex(0), SegmentIndex(3)}});
 };
 
-TEST_F(LinkTranslationTest, NameCoversTheSameFilmTimeFromADecodingStart) {
-  EXPECT_EQ(translate_name(low, "1.m4s"), "span-0-1.m4s");
+TEST_F(LinkTranslationTest, EntryBeginsAtTheDecodingStartOfItsFilmTime) {
+  EXPECT_EQ(translate_name(low, "1.m4s"), "span-0-0.m4s");
   EXPECT_EQ(translate_name(audio, "3.m4s"), "span-2-2.m4s");
   EXPECT_EQ(translate_name(source_rendition, "interval-1.m4s"), "span-0-2.m4s");
   EXPECT_EQ(translate_name(source_rendition, "keyframe-4.m4s"), "keyframe-3.m4s");
   EXPECT_THROW(translate_name(low, "5.m4s"), Error);
 }
 
-TEST_F(LinkTranslationTest, ConsecutiveEntriesRepeatASegmentOnlyIfTheyHaveNoOther) {
+TEST_F(LinkTranslationTest, ConsecutiveEntriesHaveEachSegmentOnce) {
+  const auto translate_entries = [&](const RenditionId& rendition, const std::string& prefix, int count) {
+    std::vector<std::string> names;
+    names.reserve(count);
+    for (int index = 0; index < count; ++index) {
+      names.push_back(translate_name(rendition, fmt::format("{}{}.m4s", prefix, index)));
+    }
+    return fmt::to_string(fmt::join(names, " "));
+  };
+  EXPECT_EQ(translate_entries(low, "", 5), "none span-0-0.m4s span-1-1.m4s span-2-2.m4s span-3-5.m4s");
+  EXPECT_EQ(translate_entries(source_rendition, "interval-", 3), "none span-0-2.m4s span-3-5.m4s");
+}
+
+TEST_F(LinkTranslationTest, PlayerThatSurvivesNoEmptyEntryGetsASegmentTwice) {
+  options.repeats_segments = true;
   EXPECT_EQ(translate_name(low, "0.m4s"), "span-0-0.m4s");
-  EXPECT_EQ(translate_name(low, "1.m4s"), "span-1-1.m4s");
-  EXPECT_EQ(translate_name(low, "2.m4s"), "span-2-2.m4s");
-  EXPECT_EQ(translate_name(low, "3.m4s"), "span-2-2.m4s");
-  options.prefers_gap = true;
-  EXPECT_EQ(translate_name(low, "2.m4s"), "span-1-2.m4s");
-  EXPECT_EQ(translate_name(low, "3.m4s"), "gap.m4s");
+  EXPECT_EQ(translate_name(low, "1.m4s"), "span-0-0.m4s");
+}
+
+TEST_F(LinkTranslationTest, SubtitleEntryCoversItsFilmTime) {
+  const RenditionId subtitles("subtitles-0");
+  previous.renditions.push_back({.id = subtitles, .kind = RenditionKind::subtitles});
+  EXPECT_EQ(translate_name(subtitles, "1.vtt"), "span-0-1.vtt");
 }
 
 TEST_F(LinkTranslationTest, LastEntryReachesTheEndOfALongerFilm) {
   EXPECT_EQ(translate_name(low, "4.m4s"), "span-3-5.m4s");
 }
 
-TEST_F(LinkTranslationTest, EntryBeyondAShorterFilmIsItsLastSegment) {
+TEST_F(LinkTranslationTest, OnlyTheLastEntryBeyondAShorterFilmHasItsLastSegment) {
   std::swap(previous, current);
-  EXPECT_EQ(translate_name(low, "4.m4s"), "span-4-4.m4s");
+  EXPECT_EQ(translate_name(low, "4.m4s"), "none");
+  EXPECT_EQ(translate_name(low, "5.m4s"), "span-4-4.m4s");
 }
 
 TEST_F(LinkTranslationTest, NameStaysUnlessTheCutsOrTheParameterSetsDiffer) {
