@@ -728,8 +728,12 @@ paths:
                   owned_film_count: {type: integer}
                   run_count: {type: integer}
                   uncopied_film_count: {type: integer}
+                  uncopied_trash_count: {type: integer}
+                  uncopied_torrent_count: {type: integer}
+                  uncopied_poster_count: {type: integer}
                   uncopied_segment_count: {type: integer}
                   uncopied_member_shard_count: {type: integer}
+                  unpublished_entry_count: {type: integer}
         default: *error
 
   /v1/health:

@@ -46,11 +46,12 @@ bool has_same_source(const FilmSummary& previous, const FilmSummary& next) {
   return previous.addition_version == next.addition_version && (previous.is_new() || !next.is_new());
 }
 
-CatalogueReplica::CatalogueReplica(const ReplicationContext& context, Hooks hooks)
+CatalogueReplica::CatalogueReplica(const ReplicationContext& context, Hooks hooks, std::set<std::string> etcd_locations)
     : loop_(context.loop),
       etcd_(context.etcd),
       files_(context.files),
       hooks_(std::move(hooks)),
+      fleet_id_file_(loop_, files_, context.rpc.get_local_host(), std::move(etcd_locations)),
       map_(context, film_map_name, catalogue_topic, *this, "restore an export or add the missing films again"),
       parsed_entries_(cached_film_count) {
   // A crash during an import leaves entries of two fleets.
@@ -141,10 +142,11 @@ Task<std::int64_t> CatalogueReplica::establish_fleet_id() {
   EtcdEntry stored;
   while (etcd_ != nullptr && stored.value.empty()) {
     stored = co_await etcd_->read_key(catalogue_topic.get_key(fleet_id_name));
-    if (stored.value.empty()) {
+    if (stored.value.empty() || co_await is_provisional_fleet_id(stored.value)) {
+      stored.value.clear();
       std::string fleet_id = fleet_id_;
       if (!is_fleet_id_confirmed_) {
-        fleet_id = co_await hooks_.choose_fleet_id();
+        fleet_id = co_await hooks_.choose_fleet_id(fleet_id_file_.get_fleet_id());
       }
       co_await etcd_->write_key({.key = stored.key, .value = fleet_id, .expected_revision = stored.revision});
     } else if (is_fleet_id_confirmed_ = true; stored.value != fleet_id_) {
@@ -154,8 +156,21 @@ Task<std::int64_t> CatalogueReplica::establish_fleet_id() {
       map_.reset_cursor();
     }
   }
+  if (etcd_ != nullptr) {
+    loop_.spawn(fleet_id_file_.save_fleet_id(fleet_id_));
+  }
   co_await import_entries();
   co_return stored.revision;
+}
+
+Task<bool> CatalogueReplica::is_provisional_fleet_id(std::string fleet_id) {
+  const std::string& former_id = fleet_id_file_.get_fleet_id();
+  if (is_fleet_id_confirmed_ || former_id.empty() || former_id == fleet_id || !is_generated_fleet_id(fleet_id) ||
+      co_await hooks_.choose_fleet_id(former_id) != former_id) {
+    co_return false;
+  }
+  const Etcd::Page page = co_await etcd_->read_range(catalogue_topic.get_range(), 2);
+  co_return page.entries.size() == 1 && !is_fleet_id_confirmed_;
 }
 
 Task<> CatalogueReplica::import_entries() {

@@ -2,6 +2,7 @@
 
 #include "catalogue/entry_commands.hpp"
 #include "catalogue/entry_facts.hpp"
+#include "catalogue/fleet_id_file.hpp"
 #include "cluster/replicated_map.hpp"
 #include "core/lru_cache.hpp"
 
@@ -17,18 +18,19 @@ std::string generate_single_host_fleet_id();
 /// This host's copy of the film entries, the records that derive from them, and the fleet's id.
 ///
 /// Entries are joined only within one fleet. The id in etcd is the fleet's, and a host that finds another one on its
-/// disk imports all its entries. An etcd without an id never gets one from a disk, because a host that has been moved
-/// to a trial fleet would then give it the identity of its original fleet.
+/// disk imports all its entries. An etcd without an id gets one from a disk only through FleetIdFile.
 class CatalogueReplica : private ReplicatedMap::Mediator {
  public:
   struct Hooks {
-    /// Returns the id for an etcd that has none, unless this process has already seen one there.
-    std::function<Task<std::string>()> choose_fleet_id;
+    /// Returns the id for an etcd that has none, unless this process has already seen one there. Its argument is
+    /// FleetIdFile::get_fleet_id().
+    std::function<Task<std::string>(std::string)> choose_fleet_id;
     /// Called before an entry that etcd lacks is written back.
     std::function<Task<>(FilmId)> prepare_write_back;
   };
 
-  CatalogueReplica(const ReplicationContext& context, Hooks hooks);
+  /// See FleetIdFile for `etcd_locations`.
+  CatalogueReplica(const ReplicationContext& context, Hooks hooks, std::set<std::string> etcd_locations);
 
   ReplicatedMap& get_map() { return map_; }
   const Catalogue::Films& get_films() const { return films_; }
@@ -70,6 +72,8 @@ class CatalogueReplica : private ReplicatedMap::Mediator {
   /// Drops the records that nobody else holds, at once if there are many, and the parsed entries after a while.
   void trim_caches() const;
   void request_fleet_id_check();
+  /// Returns whether etcd has only a random id that a host with an empty disk has given it after a loss of its data.
+  Task<bool> is_provisional_fleet_id(std::string fleet_id);
   Task<> import_entries();
   /// Saves the `entries` of a fleet that this host is leaving, or if there are none, loads those that it has saved. An
   /// import renames every tombstone, so without them a snapshot of that fleet's etcd would undo its later commands.
@@ -79,6 +83,7 @@ class CatalogueReplica : private ReplicatedMap::Mediator {
   Etcd* etcd_;
   StateFiles files_;
   Hooks hooks_;
+  FleetIdFile fleet_id_file_;
   ReplicatedMap map_;
   std::string fleet_id_;
   /// This process has read `fleet_id_` from etcd, so it may store it there again after a loss of etcd's data.

@@ -34,8 +34,10 @@ std::optional<std::string> find_obsolete_torrent(const FilmEntry& previous, cons
 FilmCatalogue::FilmCatalogue(const ReplicationContext& context, CatalogueOptions options)
     : context_(context),
       options_(std::move(options)),
-      replica_(context, {std::bind_front(&FilmCatalogue::choose_fleet_id, this),
-                         std::bind_front(&FilmCatalogue::save_torrent_again, this)}),
+      replica_(context,
+               {std::bind_front(&FilmCatalogue::choose_fleet_id, this),
+                std::bind_front(&FilmCatalogue::save_torrent_again, this)},
+               options_.etcd_locations),
       torrents_(context, replica_, options_.trash_retention,
                 std::bind_front(&FilmCatalogue::merge_stored_torrent, this)) {}
 
@@ -64,8 +66,8 @@ Task<> FilmCatalogue::start() {
 
 Task<> FilmCatalogue::copy_from_peers() { return map_.copy_from_peers(copied_peer_count); }
 
-Task<std::string> FilmCatalogue::choose_fleet_id() {
-  std::string fleet_id = options_.fleet_id;
+Task<std::string> FilmCatalogue::choose_fleet_id(std::string former_id) {
+  std::string fleet_id = options_.fleet_id.empty() ? former_id : options_.fleet_id;
   if (fleet_id.empty() && previous_ != nullptr) {
     fleet_id = co_await previous_->fetch_fleet_id();
   }

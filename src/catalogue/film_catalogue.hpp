@@ -5,9 +5,11 @@
 namespace playhead {
 
 struct CatalogueOptions {
-  /// The id for an etcd that has none. If it is empty, that gets a random one.
+  /// The id for an etcd that has none. If it is empty, that gets its former id or a random one.
   std::string fleet_id;
   Duration trash_retention{};
+  /// See FleetIdFile.
+  std::set<std::string> etcd_locations;
 };
 
 /// The catalogue of the previous release, while a fleet is being upgraded from it. See src/migration.
@@ -41,8 +43,10 @@ class FilmCatalogue : public Catalogue {
   bool is_fleet_id_established() const { return fleet_id_established_.is_ready(); }
   /// Copies what a few other hosts have, for the changes that etcd has lost or cannot deliver.
   Task<> copy_from_peers();
-  /// On a host that runs alone, writes the file whose space a removal takes on a full file system, if it is missing.
+  /// On a host that runs alone, writes the missing ones of the files that edit_with_reserve() deletes.
   Task<> restore_reserve();
+  /// See TorrentStore::hand_over_files().
+  Task<std::int64_t> hand_over_torrents() { return torrents_.get_store().hand_over_files(); }
 
   const Films& get_films() const override { return replica_.get_films(); }
   const FilmsByTitle& get_films_by_title() const override { return replica_.get_films_by_title(); }
@@ -84,6 +88,8 @@ class FilmCatalogue : public Catalogue {
 
   /// Returns whether it has written.
   Task<bool> edit_entry(FilmId film, EditKind kind, Editor editor);
+  /// Like edit_entry(). On the full file system of a host that runs alone, it takes the space of a reserve file.
+  Task<> edit_with_reserve(FilmId film, Editor editor, bool is_purge);
   Task<std::optional<Edit>> prepare_edit(FilmId film, Editor editor);
   /// Makes `torrent` the latest one of the current addition, in place of those of `included_digests`.
   Task<> replace_torrent(Edit& edit, TorrentDescription torrent, std::vector<std::string> included_digests);
@@ -93,7 +99,7 @@ class FilmCatalogue : public Catalogue {
   Task<bool> is_request_withdrawn(const FilmRecord& episode, Edit& edit);
   Task<bool> edit_restoration(const FilmEntry& restored, const std::optional<TorrentDescription>& torrent, Edit& edit);
   Task<> merge_stored_torrent(FilmId film, std::string digest);
-  Task<std::string> choose_fleet_id();
+  Task<std::string> choose_fleet_id(std::string former_id);
   Task<> save_torrent_again(FilmId film);
   Task<> merge_foreign_entry(FilmId film, FilmEntry entry);
 

@@ -11,7 +11,8 @@
 namespace playhead {
 namespace {
 
-constexpr auto reserve_name = "removal-reserve";
+/// A removal frees no space, so it must leave a reserve for the purge that does.
+constexpr std::array reserve_names{"removal-reserve", "purge-reserve"};
 constexpr std::size_t reserve_size = 1 << 20;
 constexpr Duration removal_save_timeout = 2s;
 
@@ -188,23 +189,7 @@ Task<> FilmCatalogue::remove_film(FilmId film, RemovalOptions options) {
     co_return dump_json(edit.entry) != previous;
   };
   const std::shared_ptr<const FilmSummary> record = find_summary(film);
-  Subscription lock;
-  if (context_.etcd == nullptr) {
-    lock = co_await reserve_mutex_.acquire();
-  }
-  bool needs_reserve = false;
-  try {
-    co_await edit_entry(film, EditKind::other, editor);
-  } catch (const Error& error) {
-    if (context_.etcd != nullptr || error.get_code() != ErrorCode::disk_full) {
-      throw;
-    }
-    needs_reserve = true;
-  }
-  if (needs_reserve) {
-    co_await run_blocking(loop_, [this] { context_.files.remove_file(reserve_name); });
-    co_await edit_entry(film, EditKind::other, editor);
-  }
+  co_await edit_with_reserve(film, editor, options.should_purge);
   try {
     // etcd may lose its data, and this host its memory, before any other host has the removal.
     if (context_.etcd != nullptr) {
@@ -220,14 +205,36 @@ Task<> FilmCatalogue::remove_film(FilmId film, RemovalOptions options) {
   }
 }
 
+Task<> FilmCatalogue::edit_with_reserve(FilmId film, Editor editor, bool is_purge) {
+  Subscription lock;
+  std::size_t reserve_count = 0;
+  if (context_.etcd == nullptr) {
+    lock = co_await reserve_mutex_.acquire();
+    reserve_count = is_purge ? reserve_names.size() : 1;
+  }
+  for (std::size_t index = 0;; ++index) {
+    try {
+      co_await edit_entry(film, EditKind::other, editor);
+      co_return;
+    } catch (const Error& error) {
+      if (index == reserve_count || error.get_code() != ErrorCode::disk_full) {
+        throw;
+      }
+    }
+    co_await run_blocking(loop_, [&] { context_.files.remove_file(reserve_names.at(index)); });
+  }
+}
+
 Task<> FilmCatalogue::restore_reserve() {
   // A write that does not fit takes all free space until it fails.
   const Subscription lock = co_await reserve_mutex_.acquire();
   try {
     co_await run_blocking(loop_, [this] {
-      if (!context_.files.has_file(reserve_name)) {
-        // A file system cannot compress random bytes.
-        context_.files.write_file(reserve_name, Bytes(generate_random_bytes(reserve_size)));
+      for (const char* name : std::views::reverse(reserve_names)) {
+        if (!context_.files.has_file(name)) {
+          // A file system cannot compress random bytes.
+          context_.files.write_file(name, Bytes(generate_random_bytes(reserve_size)));
+        }
       }
     });
   } catch (const std::runtime_error& error) {
@@ -236,10 +243,11 @@ Task<> FilmCatalogue::restore_reserve() {
 }
 
 Task<> FilmCatalogue::purge_released_pins(FilmId film) {
-  co_await edit_entry(film, EditKind::other, [](Edit& edit) -> Task<bool> {
+  const auto editor = [](Edit& edit) -> Task<bool> {
     apply_pin_purge(edit.entry);
     co_return !edit.entry.additions.empty();
-  });
+  };
+  return edit_with_reserve(std::move(film), editor, true);
 }
 
 Task<> FilmCatalogue::undelete_film(FilmId film, std::optional<TorrentDescription> torrent) {

@@ -91,14 +91,15 @@ TorrentStore::TorrentStore(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, Etcd
     return accept_torrent(std::move(request));
   });
   if (const std::filesystem::path directory = files_.get_path(directory_name); std::filesystem::exists(directory)) {
-    for (const std::string& name : list_file_names(directory)) {
+    std::vector<std::string> names = list_file_names(directory);
+    names.emplace_back(".");
+    for (const std::string& name : names) {
       try {
         restrict_permissions(directory / name);
       } catch (const std::system_error& error) {
         log_warning("store_operation_failed", {{"message", error.what()}});
       }
     }
-    restrict_permissions(directory);
   }
 }
 
@@ -157,7 +158,7 @@ Task<std::optional<EncodedTorrent>> TorrentStore::load_torrent(FilmId film, std:
     co_return torrent;
   }
   std::vector<SearchAttempt<EncodedTorrent>> attempts;
-  for (const HostId& host : hosts_.rank_storage_hosts(film.value, searched_host_count)) {
+  for (const HostId& host : hosts_.rank_possible_holders(film.value, searched_host_count)) {
     if (!hosts_.is_local(host)) {
       attempts.emplace_back(std::bind_front(&TorrentStore::read_from_host, this, host, digest));
     }
@@ -199,6 +200,30 @@ Task<> TorrentStore::remove_files(FilmId film, std::function<bool(const std::str
   if (stored_torrents_.at(film).empty()) {
     stored_torrents_.erase(film);
   }
+}
+
+Task<std::int64_t> TorrentStore::hand_over_files() {
+  co_await list_files();
+  std::vector<HandoverTracker::Item> items;
+  for (const auto& [film, torrents] : stored_torrents_) {
+    for (const auto& [digest, saved_at] : torrents) {
+      items.push_back(
+          tracker_.make_file_item(digest, film, std::bind_front(&TorrentStore::offer_file, this, digest, saved_at)));
+    }
+  }
+  co_return co_await tracker_.hand_over_items(std::move(items));
+}
+
+Task<std::optional<bool>> TorrentStore::offer_file(std::string digest, Timestamp entry_timestamp, HostId host) {
+  if (co_await read_from_host(host, digest, {})) {
+    co_return true;
+  }
+  const std::optional<EncodedTorrent> torrent = co_await read_from_disk(digest);
+  if (!torrent) {
+    co_return std::nullopt;
+  }
+  const WithPayload<Timestamp> request{entry_timestamp, torrent->bytes};
+  co_return (co_await hosts_.try_call(host, save_method, request, {call_timeout, {}, TrafficClass::bulk})).has_value();
 }
 
 Task<> TorrentStore::read_file_headers() {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/etcd/etcd.hpp"
-#include "cluster/membership/host_directory.hpp"
+#include "cluster/membership/handover_tracker.hpp"
 #include "cluster/register.hpp"
 #include "cluster/state_files.hpp"
 #include "core/semaphore.hpp"
@@ -52,6 +52,9 @@ class TorrentStore {
   /// a write that follows that entry. Throws std::system_error.
   Task<> remove_files(FilmId film, std::function<bool(const std::string&)> is_obsolete, Timestamp entry_timestamp);
 
+  /// For a retiring host. Returns the number of its torrents that too few other hosts have.
+  Task<std::int64_t> hand_over_files();
+
   /// Returns once get_stored_torrents() includes the files from before this process.
   Task<> list_files() { co_await listing_.get(); }
   /// For each film, the digests of its torrents on this disk, each with the latest `entry_timestamp` of its saves.
@@ -64,6 +67,8 @@ class TorrentStore {
   /// Throws unless `required_count` hosts have the torrent.
   Task<> save_on_hosts(FilmId film, EncodedTorrent torrent, Timestamp entry_timestamp, std::size_t required_count);
   Task<NoMessage> accept_torrent(WithPayload<Timestamp> request);
+  /// See HandoverTracker::FileSender.
+  Task<std::optional<bool>> offer_file(std::string digest, Timestamp entry_timestamp, HostId host);
   Task<> read_file_headers();
   Task<std::optional<EncodedTorrent>> try_read_from_disk(std::string digest);
   Task<std::optional<EncodedTorrent>> read_from_host(HostId host, std::string digest, std::stop_token stop);
@@ -81,6 +86,7 @@ class TorrentStore {
   Semaphore disk_mutex_;
   ReadRunner reads_{loop_};
   HangDetector cache_writes_{loop_};
+  HandoverTracker tracker_{loop_, hosts_};
   StoredTorrents stored_torrents_;
   Future<> listing_ = start_task(loop_, read_file_headers());
 };

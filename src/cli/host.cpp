@@ -23,6 +23,7 @@
 #include "encoder_host/host_health.hpp"
 #include "film_owner/idle_preparer.hpp"
 #include "indexing/film_scanner.hpp"
+#include "library/handover.hpp"
 #include "members/member_store.hpp"
 #include "migration/data_directory.hpp"
 #include "migration/legacy_catalogue.hpp"
@@ -321,12 +322,17 @@ class Host {
       {rpc_, membership_, catalogue_, segments_, library_, std::bind_front(&Coordination::has_viewers, &coordination_)},
       config_.encoder.scan_delay};
   MemberStore members_{rpc_, cluster_.get_host_directory(), StateFiles(storage_.get_disk(), directory_)};
+  Handover handover_{rpc_,
+                     cluster_,
+                     source_manager_.get_copy_handover(),
+                     source_manager_.get_posters(),
+                     std::bind_front(&MemberStore::count_shards_awaiting_copies, &members_),
+                     directory_};
   Edge edge_{{loop_, rpc_, membership_, catalogue_, cluster_.get_revocations(), members_,
               production_.get_servable_segments(), library_, indexes_, coordination_.get_owner_client(), secrets_,
               config_.edge, [this] { return coordination_.describe_placement(); }, [this] { return describe_host(); },
               std::bind_front(&FilmSourceManager::read_stored, &source_manager_),
-              StateFiles(storage_.get_disk(), config_.data_directory),
-              std::bind_front(&Cluster::begin_retirement, &cluster_), &source_manager_.get_transfer(),
+              StateFiles(storage_.get_disk(), config_.data_directory), &handover_, &source_manager_.get_transfer(),
               &source_manager_.get_posters()}};
 };
 

@@ -12,12 +12,20 @@ namespace {
 constexpr Duration poll_interval = 1s;
 
 std::string format_progress(const Json& progress) {
-  const auto get_count = [&](const char* name) { return progress.at(name).get<std::int64_t>(); };
-  const std::int64_t shard_count = get_count("uncopied_member_shard_count");
-  return fmt::format("left: {} viewers, {} owned films, {} runs; to copy: {} films, {} segments{}",
-                     get_count("viewer_count"), get_count("owned_film_count"), get_count("run_count"),
-                     get_count("uncopied_film_count"), get_count("uncopied_segment_count"),
-                     shard_count > 0 ? fmt::format(", {} shards of members' state", shard_count) : "");
+  const auto get_count = [&](const char* name) { return progress.value(name, std::int64_t{0}); };
+  std::string line = fmt::format("left: {} viewers, {} owned films, {} runs; to copy: {} films, {} segments",
+                                 get_count("viewer_count"), get_count("owned_film_count"), get_count("run_count"),
+                                 get_count("uncopied_film_count"), get_count("uncopied_segment_count"));
+  for (const auto& [name, label] : {std::pair{"uncopied_trash_count", "films in the trash"},
+                                    {"uncopied_torrent_count", "torrents"},
+                                    {"uncopied_poster_count", "posters"},
+                                    {"uncopied_member_shard_count", "shards of members' state"},
+                                    {"unpublished_entry_count", "entries that etcd lacks"}}) {
+    if (get_count(name) > 0) {
+      line += fmt::format(", {} {}", get_count(name), label);
+    }
+  }
+  return line;
 }
 
 void retire_host(const ApiCommand& command) {

@@ -189,8 +189,7 @@ struct Edge::Parts {
                        viewings, access,          host.describe_placement, host.describe_roles};
   HealthApi health_api{rpc, host.membership, host.catalogue, host.segments,
                        std::bind_front(&StatusApi::report_health, &status_api)};
-  RetirementApi retirement_api{rpc,          host.membership,  host.segments,      host.library,
-                               host.members, host.begin_drain, host.describe_roles};
+  RetirementApi retirement_api{rpc, host.membership, host.handover, host.describe_roles};
   ImportPacer import_pacer{host.loop, viewings, host.options};
   MemberRoutes member_routes{
       {film_context, host.secrets, host.revocations, host.members, access, leases, progress, viewing_api, file_api}};

@@ -17,6 +17,7 @@
 namespace playhead {
 
 class FilmTransfer;
+class Handover;
 class MemberStore;
 class PosterStore;
 
@@ -41,9 +42,8 @@ struct EdgeDependencies {
   std::function<Task<Bytes>(FilmId, ByteRange, std::stop_token)> read_stored;
   /// Without it, a restart forgets the closed viewings and the responses that it cuts short.
   std::optional<StateFiles> state_files;
-  /// See RetirementApi.
-  std::function<Task<>()> begin_drain;
-  /// Both are null in tests without a library.
+  /// These are null in tests without a library.
+  Handover* handover = nullptr;
   FilmTransfer* transfer = nullptr;
   PosterStore* posters = nullptr;
   /// See ViewingApi.

@@ -29,6 +29,14 @@ Task<> wait_at_most(EventLoop& loop, Task<> task, Duration timeout, std::string_
   }
 }
 
+std::set<std::string> list_etcd_locations(const EtcdOptions& options) {
+  std::set<std::string> locations;
+  for (const std::string& endpoint : options.endpoints) {
+    locations.insert(fmt::format("{} {}", endpoint, options.key_prefix));
+  }
+  return locations;
+}
+
 Task<> repeat_periodically(EventLoop& loop, Duration interval, std::function<Task<>()> make_task) {
   while (true) {
     co_await loop.sleep_for(interval);
@@ -66,8 +74,9 @@ void declare_settings(ClusterOptions& options, Settings& settings) {
        1e8},
       {.key = "cluster.fleet_id",
        .target = &options.fleet_id,
-       .description = "The id that an empty etcd gets; random if empty. With it, a fleet that has lost etcd's data "
-                      "stays the same fleet. A trial copy of the fleet must not have it.",
+       .description =
+           "The id that an empty etcd gets; if empty, the one that it had before, or a random one. With it, a "
+           "fleet stays the same fleet also on a new etcd. A trial copy of the fleet must not have it.",
        .check_text = &check_domain_label},
       {"cluster.lease_s", &options.lease_time_to_live,
        "A host that has not reached etcd for this long leaves the fleet, and its segments get new replica hosts.", 3,
@@ -92,7 +101,8 @@ struct Cluster::Parts {
         etcd(std::move(etcd_client)),
         etcd_addresses(loop, options.etcd),
         hosts(loop, rpc, local_host, options.site_repair_delay),
-        catalogue({loop, rpc, hosts, etcd.get(), files}, {options.fleet_id, options.trash_retention}),
+        catalogue({loop, rpc, hosts, etcd.get(), files},
+                  {options.fleet_id, options.trash_retention, list_etcd_locations(options.etcd)}),
         local_segments(loop, storage.get_segment_store(), catalogue.get_replica(), options.cache_bytes),
         segments(loop, rpc, hosts, local_segments,
                  {options.repair_bytes_per_second, options.repair_min_segment_bytes}) {
@@ -242,6 +252,12 @@ Task<> Cluster::begin_drain() {
 Task<> Cluster::begin_retirement() {
   parts_->hosts.mark_retiring();
   return begin_drain();
+}
+
+std::int64_t Cluster::count_unpublished_entries() const {
+  return static_cast<std::int64_t>(parts_->film_map.count_unpublished_keys() +
+                                   parts_->revocations->get_map().count_unpublished_keys()) +
+         (parts_->membership && !parts_->membership->get_registration().is_written() ? 1 : 0);
 }
 
 Task<> Cluster::leave() {

@@ -52,6 +52,9 @@ class Cluster {
   Task<> begin_drain();
   /// Like begin_drain(), for a host that an operator takes out of the fleet.
   Task<> begin_retirement();
+  /// Returns the number of films' entries and revocations that this host has and etcd lacks, plus 1 for its
+  /// registration.
+  std::int64_t count_unpublished_entries() const;
   /// Hands over the segments that their replicas lack, for a few seconds at most, and deregisters the host.
   Task<> leave();
 

@@ -203,8 +203,15 @@ Task<> FilmIndexer::index_film(const Indexing& indexing) {
   try {
     const IndexedFilm indexed = co_await indexer.build_index(stop);
     outcome.source = indexer.get_source_choice();
-    co_await publish_outputs(loop_, segments_, make_media_index_key(film, outcome.get_track_profile()),
-                             indexed.outputs);
+    try {
+      co_await publish_outputs(loop_, segments_, make_media_index_key(film, outcome.get_track_profile()),
+                               indexed.outputs);
+    } catch (const Error& error) {
+      // The objects of a ready film are only made again, so they may be used unsaved.
+      if (error.get_code() != ErrorCode::disk_full || record->state != FilmState::ready) {
+        throw;
+      }
+    }
     indexing.outputs.set_value(indexed.outputs);
     if (record->is_new() && !record->upload_digest.empty() && !co_await source_manager_.is_stored(film)) {
       // It has no swarm that could supply the rest to a viewer.

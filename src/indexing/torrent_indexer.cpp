@@ -1,7 +1,9 @@
 #include "indexing/torrent_indexer.hpp"
 
+#include <ranges>
 #include <variant>
 
+#include "catalogue/entry_commands.hpp"
 #include "core/linked_stop_source.hpp"
 #include "core/log.hpp"
 #include "core/scope_exit.hpp"
@@ -113,6 +115,23 @@ Task<> try_add_episodes(FilmId main_film, Task<> addition) {
   }
 }
 
+/// Returns whether an addition that is removed and not purged has chosen `file`.
+bool is_in_trash(const FilmEntry& entry, const ReleaseFile& file) {
+  return std::ranges::any_of(std::views::values(entry.additions), [&file](const Addition& addition) {
+    return !addition.is_live() && addition.get_status() != PinStatus::purged &&
+           find_source_choice(addition).value_or(SourceChoice()).file_index == file.index;
+  });
+}
+
+/// The swarm may be dead, and would then never show that an earlier candidate is unplayable.
+void prefer_trashed_file(const std::shared_ptr<const FilmEntry>& entry, ReleaseFiles& candidates) {
+  const auto chosen = std::ranges::find_if(
+      candidates, [&entry](const ReleaseFile& file) { return entry && is_in_trash(*entry, file); });
+  if (chosen != candidates.end()) {
+    std::ranges::rotate(candidates.begin(), chosen, std::next(chosen));
+  }
+}
+
 bool is_unplayable(const Error& error) {
   return error.get_code() == ErrorCode::unsupported_media || error.get_code() == ErrorCode::source_damaged;
 }
@@ -121,10 +140,11 @@ bool is_unplayable(const Error& error) {
 
 Task<IndexedFilm> TorrentIndexer::build_index(std::stop_token stop) {
   const TorrentContents contents = co_await fetch_contents(stop);
-  const ReleaseFiles candidates = co_await run_blocking(loop_, [&] {
+  ReleaseFiles candidates = co_await run_blocking(loop_, [&] {
     return film_.is_file_undecided ? list_main_film_candidates(contents, film_.expected_film_size)
                                    : ReleaseFiles{contents.source_file.value()};
   });
+  prefer_trashed_file(catalogue_.find_entry(film_.id), candidates);
   std::optional<Error> first_failure;
   for (const ReleaseFile& file : candidates) {
     try {

@@ -8,6 +8,7 @@ namespace playhead {
 namespace {
 
 constexpr Duration write_failure_memory = 20s;
+constexpr Duration trash_fit_interval = 1s;
 /// After this, a description goes without the pins that a slow disk has yet to sync.
 constexpr Duration manifest_timeout = 500ms;
 
@@ -121,6 +122,14 @@ Task<CopyKey> CopyHolder::resolve_copy(FilmId film, SourceId source) {
   co_return copy;
 }
 
+LibrarySpace::Purpose CopyHolder::get_purpose(const CopyQuery& query) const {
+  if (query.is_part) {
+    return LibrarySpace::Purpose::part_repair;
+  }
+  const auto record = context_.catalogue.find_summary(query.film);
+  return record && record->was_kept ? LibrarySpace::Purpose::repair : LibrarySpace::Purpose::new_film;
+}
+
 Task<HostCopy> CopyHolder::describe_copy(CopyQuery query) {
   const bool is_loaded = store_.is_loaded();
   const DiskState disk_state = store_.get_disk_monitor().get_state();
@@ -147,9 +156,9 @@ Task<HostCopy> CopyHolder::describe_copy(CopyQuery query) {
     copy.pins = manifests_.get_synced_pins(key);
   }
   copy.is_loading = !is_loaded && is_writable;
-  copy.is_reserved = space_.is_reserved(key);
-  copy.has_room =
-      is_loaded && is_writable && !failed_films_.contains(key.film) && space_.has_room(key, query.size_bytes);
+  copy.is_reserved = space_.is_reserved(key) && (query.is_part || !space_.is_part_reserved(key));
+  copy.has_room = is_loaded && is_writable && !failed_films_.contains(key.film) &&
+                  space_.has_room(key, query.size_bytes, get_purpose(query));
   copy.is_disk_failing = disk_state == DiskState::failed;
   const std::int64_t missing_bytes = space_.compute_missing_bytes(key, query.size_bytes);
   const std::int64_t available_bytes = space_.get_available_bytes();
@@ -166,7 +175,7 @@ Task<HostCopy> CopyHolder::reserve_copy(CopyQuery query) {
   co_await space_.refresh();
   const auto record = co_await context_.catalogue.fetch_film(query.film);
   const CopyKey copy = co_await resolve_copy(query.film, query.source);
-  if (record && !store_.is_purging(copy) && space_.reserve(copy, query.size_bytes)) {
+  if (record && !store_.is_purging(copy) && space_.reserve(copy, query.size_bytes, get_purpose(query))) {
     claims_.prolong_wait();
     // The manifest precedes the first chunk.
     if (co_await manifests_.admit_copy(copy, std::exchange(query.entry, std::nullopt))) {
@@ -187,6 +196,21 @@ Task<> CopyHolder::restore_reservations() {
     co_await manifests_.sync_manifest(copy);
   }
   reservation_file_.restore_reservations();
+  context_.loop.supervise("library.fit_trash", [this] { return fit_trash_to_quota(); });
+}
+
+Task<> CopyHolder::fit_trash_to_quota() {
+  while (space_.exceeds_configured_quota()) {
+    try {
+      // Until the host has read the fleet's id, no copy counts as reclaimable.
+      if (context_.find_fleet_id() && !co_await manifests_.reclaim_oldest()) {
+        co_return;
+      }
+    } catch (const std::runtime_error& error) {
+      log_warning("trash_expiry_postponed", {{"reason", error.what()}});
+    }
+    co_await context_.loop.sleep_for(trash_fit_interval);
+  }
 }
 
 Task<HostCopy> CopyHolder::verify_copy(VerifyCopyRequest request) {
@@ -262,7 +286,7 @@ void CopyHolder::record_write_failure(const FilmId& film) {
 }
 
 Task<> CopyHolder::reclaim_trash(CopyKey copy) {
-  if (!space_.take_trash_claim(copy)) {
+  if (!space_.has_trash_claim(copy)) {
     co_return;
   }
   const Subscription lock = co_await reclaim_mutex_.acquire();
@@ -273,6 +297,7 @@ Task<> CopyHolder::reclaim_trash(CopyKey copy) {
   }
   while (space_.get_free_bytes() < 0 && co_await manifests_.reclaim_oldest()) {
   }
+  space_.end_trash_claim(copy);
 }
 
 Task<SegmentReply> CopyHolder::read_chunk(SegmentKey key) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "library/copy_adopter.hpp"
+#include "library/copy_handover.hpp"
 #include "library/copy_verifier.hpp"
 #include "library/library_context.hpp"
 #include "library/library_protocol.hpp"
@@ -20,6 +22,7 @@ class CopyHolder {
 
   /// Call it once the catalogue and the membership are current.
   void start();
+  CopyHandover& get_handover() { return handover_; }
   /// Calls `on_change` after a film has got a reservation, or its copy's pins or retention have changed.
   Subscription subscribe(std::function<void(const FilmId&)> on_change) {
     return change_callbacks_.subscribe(std::move(on_change));
@@ -43,9 +46,12 @@ class CopyHolder {
   Task<CopyKey> resolve_copy(FilmId film, SourceId source);
   /// Returns whether the names of the chunks in the film's unidentified copy, which must exist, fit only `copy`.
   Task<bool> is_unidentified_copy_of(CopyKey copy);
+  LibrarySpace::Purpose get_purpose(const CopyQuery& query) const;
   /// Purges trash for the reservation of `copy`. Throws ErrorCode::disk_full if too little of it is left.
   Task<> reclaim_trash(CopyKey copy);
   Task<> restore_reservations();
+  /// Purges the oldest trash while the library exceeds a quota that the operator has lowered before this start.
+  Task<> fit_trash_to_quota();
   void record_write_failure(const FilmId& film);
 
   void handle_film_change(const FilmId& film);
@@ -61,6 +67,8 @@ class CopyHolder {
   ManifestKeeper manifests_;
   RoomClaims claims_{context_};
   CopyVerifier verifier_{context_.loop, store_, [this](const FilmId& film) { request_report(film); }};
+  CopyAdopter adopter_{context_, store_, space_, manifests_, claims_, verifier_};
+  CopyHandover handover_{context_, store_, manifests_};
   Semaphore reclaim_mutex_{context_.loop, 1};
   /// The films of which a chunk could not be written, each with the timer that lets its owner try this host again.
   std::map<FilmId, Subscription> failed_films_;

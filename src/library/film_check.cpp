@@ -181,7 +181,7 @@ Task<bool> survey_and_place(const LibraryContext& context, const MediaIndexLoade
   if (!is_kept) {
     is_settled = co_await placer.release_copies();
   } else if (!record->was_kept && !has_whole_file && film.has_stalled_for_long(context.loop.now())) {
-    is_settled = co_await placer.cancel_reservations();
+    is_settled = co_await placer.place_stored_part();
   } else {
     is_settled = co_await placer.place_copies(record->was_kept || has_whole_file);
     // A reservation takes a refused film's chunks back from the cache.

@@ -53,8 +53,10 @@ Placement choose_targets(const HostCopies& copies, std::span<const SourceFile> f
       return std::tuple(candidate.suitability, -candidate.dispensable_bytes, candidate.rank);
     });
   } else {
-    std::erase_if(candidates,
-                  [](const Candidate& candidate) { return candidate.suitability == Suitability::scarce_room; });
+    // A nearly full host is then chosen only if it adds a site or a rack.
+    std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
+      return std::pair(candidate.suitability == Suitability::scarce_room, candidate.rank);
+    });
   }
   std::vector<HostId> hosts;
   std::ranges::transform(candidates, std::back_inserter(hosts), &Candidate::host);

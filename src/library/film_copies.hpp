@@ -49,7 +49,7 @@ struct HostCopy {
   /// The chunks are in the trash or may be evicted, so they can be read but count as no copy.
   bool is_cached = false;
   bool is_reserved = false;
-  /// The host's library can hold the whole film, if necessary in place of its trash.
+  /// The host's library can hold the whole film; one that has not been kept yet, if necessary in place of its trash.
   bool has_room = false;
   /// The host has just started, and does not know yet whether it has room.
   bool is_loading = false;
@@ -125,7 +125,7 @@ struct DomainRules {
 /// Places a film on the hosts of `ranking` that have it whole or nearly so, and then on the first with ample room.
 /// Among nearly full hosts it prefers the one whose space other films can use least. A film that has all its copies
 /// moves towards the start of `ranking`, but only onto ample room. In each case, a host of a further site or rack
-/// comes first.
+/// comes first, even if it is nearly full.
 ///
 /// `ranking` has hosts of `copies` in the film's rendezvous order, and the fleet has `host_count` hosts.
 ///

@@ -143,14 +143,37 @@ Task<bool> FilmPlacer::release_copies(bool spares_chunks) {
   co_return is_released;
 }
 
-Task<bool> FilmPlacer::cancel_reservations() {
+Task<bool> FilmPlacer::place_stored_part() {
   bool is_cancelled = true;
   for (const auto& [host, copy] : surveyed_copies_) {
     if (copy.is_reserved) {
       is_cancelled = co_await change_copy(host, cancel_reservation_method, film_.id) && is_cancelled;
     }
   }
-  co_return is_cancelled;
+  const auto count_bytes = [this](const HostCopies& copies) {
+    return measure_coverage(copies, film_.files, context_.make_reachability_filter()).stored_bytes;
+  };
+  CopyQuery query = film_.make_query(context_.catalogue.find_entry(film_.id));
+  query.size_bytes = count_bytes(surveyed_copies_);
+  query.is_part = true;
+  if (query.size_bytes == 0 || survey_.has_loading_host) {
+    co_return is_cancelled && !survey_.has_loading_host;
+  }
+  std::multimap<std::int64_t, HostId, std::greater<>> hosts_by_size;
+  for (const HostId& host : survey_.ranking) {
+    hosts_by_size.emplace(count_bytes({{host, surveyed_copies_.at(host)}}), host);
+  }
+  const auto hosts = std::views::values(hosts_by_size);
+  std::vector<HostId> targets;
+  for (const HostId& host : survey_.domains.spread_hosts({hosts.begin(), hosts.end()})) {
+    if (targets.size() < survey_.get_required_count() &&
+        (count_bytes({{host, surveyed_copies_.at(host)}}) == query.size_bytes ||
+         (co_await change_copy(host, reserve_copy_method, query) && film_.copies[host].is_reserved))) {
+      targets.push_back(host);
+    }
+  }
+  film_.targets = targets.empty() ? film_.targets : targets;
+  co_return is_cancelled&& survey_.is_complete;
 }
 
 Task<bool> FilmPlacer::verify_remaining_copies(std::vector<HostId> surplus) {

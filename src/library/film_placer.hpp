@@ -19,8 +19,9 @@ class FilmPlacer {
   /// Ends the film's reservations and moves the chunks of a film that has never been whole to the cache.
   /// `spares_chunks` leaves alone the hosts that have some.
   Task<bool> release_copies(bool spares_chunks = false);
-  /// Ends the film's reservations. Its chunks stay in the library and it keeps its `targets`, so its download goes on.
-  Task<bool> cancel_reservations();
+  /// For a download that has stalled: ends the reservations for the whole film, and reserves only what the copies of
+  /// its stored chunks lack. The film keeps `targets`, so its download goes on.
+  Task<bool> place_stored_part();
 
  private:
   /// Plans without the room that other films have claimed, unless this one `needs_repair` itself.

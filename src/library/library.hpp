@@ -106,11 +106,8 @@ class Library {
   virtual std::vector<HostId> list_whole_holders(const FilmId& /*film*/) const { return {}; }
   /// Returns the films for which list_whole_holders() is not empty.
   virtual std::vector<FilmId> list_whole_films() const { return {}; }
-  /// Returns the number of films of which this host has pinned chunks that too few hosts have which are not draining.
-  /// A film whose owner does not answer counts. The trash does not.
-  virtual Task<std::int64_t> count_films_awaiting_copies() { co_return 0; }
   /// Returns the films in the trash, the latest first, without their `copy_count`.
-  virtual std::vector<RemovedFilm> list_removed_films() const { return {}; }
+  virtual Task<std::vector<RemovedFilm>> list_removed_films() { co_return std::vector<RemovedFilm>(); }
   /// Returns `films` with their `copy_count`.
   virtual Task<std::vector<RemovedFilm>> count_removed_copies(std::vector<RemovedFilm> films) { co_return films; }
   /// Calls Catalogue::undelete_film(), with the torrent of one of the film's copies if the catalogue has lost it.

@@ -97,6 +97,8 @@ struct LibraryFilm {
   std::set<HostId> claimed_hosts;
   TimePoint claim_time = no_deadline;
   PlacementState placement_state = PlacementState::attempted;
+  /// Since when each survey has found a registered host silent whose copy is to be replaced.
+  TimePoint silence_time = no_deadline;
   /// Since when each check has found a surplus copy.
   TimePoint surplus_time = no_deadline;
   /// Stands in for FilmRecord::was_kept until the catalogue has it.

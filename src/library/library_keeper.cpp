@@ -25,13 +25,11 @@ bool is_awaited_by_reader(const LibraryContext& context, const LibraryFilm& film
 
 }  // namespace
 
-LibraryKeeper::LibraryKeeper(const LibraryContext& context, SourceStore& store, MediaIndexLoader load_media_index,
-                             Duration trash_retention)
+LibraryKeeper::LibraryKeeper(const LibraryContext& context, MediaIndexLoader load_media_index, Duration trash_retention)
     : context_(context),
       loop_(context.loop),
-      store_(store),
       load_media_index_(std::move(load_media_index)),
-      trash_retention_(trash_retention) {
+      removed_films_(context, trash_retention) {
   context.rpc.register_method(report_copies_method, [this](const CopyReport& report, const RpcContext& call) {
     for (const auto& [id, has_changed] : report) {
       const std::shared_ptr<LibraryFilm> film = get_film(id);

@@ -5,7 +5,6 @@
 #include "library/library_progress.hpp"
 #include "library/library_protocol.hpp"
 #include "library/removed_films.hpp"
-#include "library/retirement.hpp"
 #include "library/source_status.hpp"
 
 namespace playhead {
@@ -16,8 +15,7 @@ namespace playhead {
 /// noticed when it happens. Reports of holders, and changes of the catalogue and the membership, only make that sooner.
 class LibraryKeeper final : public Library {
  public:
-  LibraryKeeper(const LibraryContext& context, SourceStore& store, MediaIndexLoader load_media_index,
-                Duration trash_retention);
+  LibraryKeeper(const LibraryContext& context, MediaIndexLoader load_media_index, Duration trash_retention);
   LibraryKeeper(const LibraryKeeper&) = delete;
   LibraryKeeper& operator=(const LibraryKeeper&) = delete;
   ~LibraryKeeper() override;
@@ -30,18 +28,11 @@ class LibraryKeeper final : public Library {
   }
   std::vector<HostId> list_whole_holders(const FilmId& film) const override;
   std::vector<FilmId> list_whole_films() const override;
-  Task<std::int64_t> count_films_awaiting_copies() override {
-    return playhead::count_films_awaiting_copies(context_, store_);
-  }
-  std::vector<RemovedFilm> list_removed_films() const override {
-    return playhead::list_removed_films(context_.catalogue, trash_retention_);
-  }
+  Task<std::vector<RemovedFilm>> list_removed_films() override { return removed_films_.list_films(); }
   Task<std::vector<RemovedFilm>> count_removed_copies(std::vector<RemovedFilm> films) override {
-    return playhead::count_removed_copies(context_, std::move(films));
+    return removed_films_.count_copies(std::move(films));
   }
-  Task<> undelete_film(FilmId film) override {
-    return playhead::undelete_film(context_, std::move(film), trash_retention_);
-  }
+  Task<> undelete_film(FilmId film) override { return removed_films_.undelete_film(std::move(film)); }
   LibrarySummary summarize_owned_films() const override;
 
   /// Returns the size of the fleet that decides the number of copies. A retirement counts from its start, so that no
@@ -97,9 +88,8 @@ class LibraryKeeper final : public Library {
 
   const LibraryContext& context_;
   EventLoop& loop_;
-  SourceStore& store_;
   MediaIndexLoader load_media_index_;
-  Duration trash_retention_;
+  RemovedFilms removed_films_;
   LibraryFilms films_;
   /// It may name a film twice; LibraryFilm::check_state decides.
   std::deque<FilmId> check_queue_;

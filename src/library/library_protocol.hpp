@@ -2,6 +2,7 @@
 
 #include "library/film_copies.hpp"
 #include "library/library.hpp"
+#include "library/manifest.hpp"
 #include "replication/segment_messages.hpp"
 
 // The calls between a film's owner and the hosts that hold its copies. Chunks are read with `read_chunk_method`.
@@ -15,8 +16,10 @@ struct CopyQuery {
   SourceId source;
   /// The caller's entry, if the callee has lacked one of its pins.
   std::optional<FilmEntry> entry;
+  /// `size_bytes` is only the part that a stalled download has. Its reservation counts in no other query.
+  bool is_part = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CopyQuery, film, size_bytes, source, entry)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CopyQuery, film, size_bytes, source, entry, is_part)
 
 struct DeleteCopyRequest {
   FilmId film;
@@ -36,6 +39,24 @@ struct VerifyCopyRequest {
   SourceId source;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(VerifyCopyRequest, film, maximum_age, source)
+
+struct AdoptionRequest {
+  CopyKey copy;
+  CopyChunks chunks;
+  Manifest manifest;
+  /// As in VerifyCopyRequest.
+  Duration maximum_age{};
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AdoptionRequest, copy, chunks, manifest, maximum_age)
+
+enum class AdoptionState {
+  /// The callee drains, or has no room or no working disk.
+  refused,
+  /// It is copying or verifying, or will begin to at a later offer.
+  pending,
+  /// It has every chunk and pin, and has read the chunks.
+  held,
+};
 
 struct ChunkHeader {
   /// It names no source.
@@ -74,8 +95,15 @@ inline constexpr RpcMethod<WithPayload<ChunkHeader>, NoMessage> store_chunk_meth
 /// From any host: returns the films of which the callee has at least `size_bytes`, also in its trash.
 inline constexpr RpcMethod<std::vector<CopyQuery>, std::set<FilmId>> find_whole_copies_method{
     "library.find_whole_copies"};
+/// From any host: returns the films of which the callee has chunks in its trash, or although they are not listed. Each
+/// comes with the time until its last copy expires, unless one never does.
+inline constexpr RpcMethod<NoMessage, std::map<FilmId, std::optional<Duration>>> list_trash_method{
+    "library.list_trash"};
 /// From any host: the payload is the copy's torrent, or empty.
 inline constexpr RpcMethod<CopyKey, WithPayload<NoMessage>> read_torrent_method{"library.read_torrent"};
+
+/// From a retiring host, which repeats it until the reply is not `pending`. See CopyAdopter.
+inline constexpr RpcMethod<AdoptionRequest, AdoptionState> adopt_copy_method{"library.adopt_copy"};
 
 // To an owner.
 inline constexpr RpcMethod<CopyReport, NoMessage> report_copies_method{"library.report_copies"};

@@ -16,8 +16,10 @@ struct Manifest {
   bool was_whole = false;
   /// The library has given up a source that has never been whole.
   bool is_demoted = false;
+  /// When this holder saw the pins withdrawn. It only orders the trash; 0 outside it.
+  Timestamp withdrawn_at = 0;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Manifest, entry, trash_time, was_whole, is_demoted)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Manifest, entry, trash_time, was_whole, is_demoted, withdrawn_at)
 
 struct CopyPins {
   /// Those of the additions that have chosen the copy's source. A later join only adds to them.
@@ -27,6 +29,8 @@ struct CopyPins {
   PinStatus status = PinStatus::suspended;
   /// The latest Addition::removed_at of those additions.
   Timestamp removed_at = 0;
+
+  bool operator==(const CopyPins&) const = default;
 };
 
 /// An unidentified copy has the pins of all additions.

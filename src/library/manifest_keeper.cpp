@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "library/film_copies.hpp"
+#include "library/library_protocol.hpp"
 
 namespace playhead {
 namespace {
@@ -34,6 +34,7 @@ void join_offered_entry(const std::optional<FilmEntry>& offered, Manifest& manif
 ManifestKeeper::ManifestKeeper(const LibraryContext& context, SourceStore& store, Duration trash_retention,
                                std::function<void(const FilmId&)> on_change)
     : context_(context), store_(store), trash_retention_(trash_retention), on_change_(std::move(on_change)) {
+  context.rpc.register_method(list_trash_method, [this](NoMessage, const RpcContext&) { return list_trash(); });
   subscriptions_.push_back(context.catalogue.subscribe(std::bind_front(&ManifestKeeper::handle_film_change, this)));
   subscriptions_.push_back(store.subscribe([this](const CopyKey& copy) {
     if (store_.find_copy(copy) == nullptr || !states_.contains(copy)) {
@@ -155,6 +156,30 @@ Task<bool> ManifestKeeper::admit_copy(CopyKey copy, std::optional<FilmEntry> off
   return change_manifest(std::move(copy), admit, true);
 }
 
+Task<bool> ManifestKeeper::adopt_copy(CopyKey copy, Manifest offered) {
+  const auto adopt = [this, copy, offered = std::move(offered)](Manifest& manifest) {
+    join_offered_entry(offered.entry, manifest);
+    manifest.is_demoted = false;
+    manifest.was_whole = manifest.was_whole || offered.was_whole;
+    // This host may know of a later removal.
+    if (store_.find_copy(copy) == nullptr &&
+        list_copy_pins(copy, manifest.entry) == list_copy_pins(copy, offered.entry)) {
+      manifest.trash_time = offered.trash_time;
+      manifest.withdrawn_at = offered.withdrawn_at;
+    }
+  };
+  return change_manifest(std::move(copy), adopt, true);
+}
+
+std::optional<Manifest> ManifestKeeper::find_manifest(const CopyKey& copy) {
+  const auto state = states_.find(copy);
+  if (state == states_.end()) {
+    return std::nullopt;
+  }
+  advance_state(copy, state->second);
+  return state->second.manifest;
+}
+
 Task<bool> ManifestKeeper::demote_copy(CopyKey copy) {
   return change_manifest(std::move(copy),
                          [](Manifest& manifest) { manifest.is_demoted = manifest.is_demoted || !manifest.was_whole; });
@@ -243,6 +268,11 @@ void ManifestKeeper::advance_state(const CopyKey& copy, State& state) {
   const bool has_stayed = is_withdrawn(previous.status) && is_withdrawn(state.pins.status) &&
                           previous.pins == state.pins.pins && previous.removed_at == state.pins.removed_at;
   state.manifest.trash_time = has_stayed ? state.manifest.trash_time + elapsed_time : Duration();
+  if (!is_withdrawn(state.pins.status)) {
+    state.manifest.withdrawn_at = 0;
+  } else if (!has_stayed || state.manifest.withdrawn_at == 0) {
+    state.manifest.withdrawn_at = std::lround(1000 * (get_unix_time_s() - to_seconds(state.manifest.trash_time)));
+  }
   state.update_timer = {};
   if (is_withdrawn(state.pins.status)) {
     const Duration remaining_time =
@@ -315,14 +345,35 @@ Task<> ManifestKeeper::purge_surplus(CopyKey copy, CopyChunks expected_chunks,
   }
 }
 
+Task<std::map<FilmId, std::optional<Duration>>> ManifestKeeper::list_trash() {
+  co_await store_.wait_until_loaded();
+  std::map<FilmId, std::optional<Duration>> films;
+  for (const auto& [copy, stored] : store_.get_copies()) {
+    std::optional<Duration> lifetime;
+    if (const auto state = states_.find(copy); state != states_.end() && is_withdrawn(state->second.pins.status)) {
+      const Duration trash_time = state->second.manifest.trash_time + (context_.loop.now() - state->second.update_time);
+      lifetime = std::max(trash_retention_ - trash_time, Duration());
+    }
+    if (stored.size_bytes > 0 && (lifetime || !context_.catalogue.find_summary(copy.film))) {
+      std::optional<Duration>& longest = films.try_emplace(copy.film, lifetime).first->second;
+      longest = longest && lifetime ? std::max(longest, lifetime) : std::nullopt;
+    }
+  }
+  co_return films;
+}
+
 Task<bool> ManifestKeeper::reclaim_oldest() {
   const auto is_reclaimable = [](const State& state) {
     return get_retention(state.manifest, state.pins.status) == Retention::reclaimable_trash;
   };
-  std::vector<std::pair<TimePoint, CopyKey>> candidates;
+  std::vector<std::pair<std::pair<Timestamp, TimePoint>, CopyKey>> candidates;
   for (const auto& [copy, state] : states_) {
     if (is_reclaimable(state) && store_.find_copy(copy) != nullptr && store_.find_copy(copy)->size_bytes > 0) {
-      candidates.emplace_back(state.update_time - state.manifest.trash_time, copy);
+      // A holder that has been down sees several removals at once. A release has no time in the entry.
+      const bool is_removed = state.manifest.entry.find_current_addition() == nullptr;
+      candidates.push_back({{is_removed ? state.pins.removed_at : state.manifest.withdrawn_at,
+                             state.update_time - state.manifest.trash_time},
+                            copy});
     }
   }
   if (candidates.empty()) {

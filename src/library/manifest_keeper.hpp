@@ -25,6 +25,10 @@ class ManifestKeeper {
   Task<bool> sync_manifest(CopyKey copy, std::optional<FilmEntry> offered = std::nullopt);
   /// Like sync_manifest(), but creates a missing copy, and takes a demoted one back from the cache.
   Task<bool> admit_copy(CopyKey copy, std::optional<FilmEntry> offered);
+  /// Like admit_copy(), for the copy of a retiring host. A new copy continues that one's time in the trash.
+  Task<bool> adopt_copy(CopyKey copy, Manifest offered);
+  /// Returns nullopt if the copy's manifest has not been read.
+  std::optional<Manifest> find_manifest(const CopyKey& copy);
   /// Returns whether sync_manifest() without `offered` would do nothing.
   bool is_synced(const CopyKey& copy) const { return states_.contains(copy) && states_.at(copy).is_synced; }
   /// Returns the pins that the manifest on disk has.
@@ -35,6 +39,9 @@ class ManifestKeeper {
   Task<bool> demote_copy(CopyKey copy);
   /// See SourceStore::identify_copy().
   Task<> identify_copy(CopyKey copy);
+
+  /// See `list_trash_method`.
+  Task<std::map<FilmId, std::optional<Duration>>> list_trash();
 
   /// Purges a surplus copy, unless it has other chunks than `expected_chunks` or a pin outside `transferred_pins`.
   Task<> purge_surplus(CopyKey copy, CopyChunks expected_chunks, std::optional<std::set<PinId>> transferred_pins);

@@ -21,6 +21,8 @@ constexpr Duration obsolete_file_lifetime = 24h;
 
 std::string make_name(const FilmId& film, const std::string& digest) { return fmt::format("{}+{}", film, digest); }
 
+FilmId get_film(const std::string& name) { return FilmId(name.substr(0, name.find('+'))); }
+
 std::string get_relative_path(const std::string& name) {
   return fmt::format("{}/{}", directory_name, check_file_name(name));
 }
@@ -85,7 +87,7 @@ Task<> PosterStore::save_poster(FilmId film, Bytes image) {
 Task<Bytes> PosterStore::load_poster(FilmId film, std::string digest) {
   const std::string name = make_name(film, digest);
   Bytes image = co_await read_file(name);
-  for (const HostId& host : context_.hosts.rank_reachable_storage_hosts(film.value, candidate_host_count)) {
+  for (const HostId& host : context_.hosts.rank_possible_holders(film.value, candidate_host_count)) {
     if (!image.empty()) {
       break;
     }
@@ -116,12 +118,39 @@ Task<bool> PosterStore::send_file(HostId host, std::string name, Bytes image) {
       .has_value();
 }
 
+Task<std::vector<std::string>> PosterStore::list_files() {
+  return run_blocking(context_.loop, [this] { return list_file_names(files_.get_path(directory_name)); });
+}
+
+Task<std::optional<bool>> PosterStore::offer_file(std::string name, HostId host) {
+  const auto is_stored = co_await context_.hosts.try_call(host, has_method, name, {library_call_timeout});
+  if (is_stored != false) {
+    co_return is_stored.has_value();
+  }
+  const std::optional<Bytes> image =
+      co_await run_blocking(context_.loop, [&] { return files_.read_file_or_throw(get_relative_path(name)); });
+  if (!image) {
+    co_return std::nullopt;
+  }
+  co_return co_await send_file(host, name, *image);
+}
+
+Task<std::int64_t> PosterStore::hand_over_files() {
+  std::vector<HandoverTracker::Item> items;
+  for (const std::string& name : co_await list_files()) {
+    // An obsolete file moves too, because this host's catalogue may be stale.
+    if (!name.ends_with(temporary_file_extension)) {
+      items.push_back(
+          tracker_.make_file_item(name, get_film(name), std::bind_front(&PosterStore::offer_file, this, name)));
+    }
+  }
+  co_return co_await tracker_.hand_over_items(std::move(items));
+}
+
 Task<> PosterStore::maintain_files() {
   while (true) {
     co_await context_.loop.sleep_for(context_.options.check_interval);
-    const std::vector<std::string> names =
-        co_await run_blocking(context_.loop, [this] { return list_file_names(files_.get_path(directory_name)); });
-    for (const std::string& name : names) {
+    for (const std::string& name : co_await list_files()) {
       try {
         co_await maintain_file(name);
       } catch (const std::runtime_error& error) {
@@ -133,7 +162,7 @@ Task<> PosterStore::maintain_files() {
 }
 
 Task<> PosterStore::maintain_file(std::string name) {
-  const FilmId film(name.substr(0, name.find('+')));
+  const FilmId film = get_film(name);
   if (is_obsolete(context_.catalogue, film, name)) {
     const Subscription lock = co_await write_mutex_.acquire();
     const TimePoint now = context_.loop.now();
@@ -145,11 +174,7 @@ Task<> PosterStore::maintain_file(std::string name) {
   }
   obsolescence_times_.erase(name);
   for (const HostId& host : context_.hosts.rank_storage_hosts(film.value, HostDirectory::likely_owner_count)) {
-    if (co_await context_.hosts.try_call(host, has_method, name, {library_call_timeout}) == false) {
-      if (const Bytes image = co_await read_file(name); !image.empty()) {
-        co_await send_file(host, name, image);
-      }
-    }
+    co_await offer_file(name, host);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/membership/handover_tracker.hpp"
 #include "cluster/state_files.hpp"
 #include "core/semaphore.hpp"
 #include "library/library_context.hpp"
@@ -24,6 +25,8 @@ class PosterStore {
   Task<> save_poster(FilmId film, Bytes image);
   /// Returns an empty image if no reachable host has it.
   Task<Bytes> load_poster(FilmId film, std::string digest);
+  /// For a retiring host. Returns the number of its posters that too few other hosts have.
+  Task<std::int64_t> hand_over_files();
 
  private:
   // A poster's name is "<film>+<digest>".
@@ -31,12 +34,16 @@ class PosterStore {
   Task<NoMessage> write_file(WithPayload<std::string> request);
   Task<bool> has_file(std::string name);
   Task<bool> send_file(HostId host, std::string name, Bytes image);
+  Task<std::vector<std::string>> list_files();
+  /// See HandoverTracker::FileSender.
+  Task<std::optional<bool>> offer_file(std::string name, HostId host);
   Task<> maintain_files();
   /// Deletes the file if it is obsolete, and otherwise offers it.
   Task<> maintain_file(std::string name);
 
   const LibraryContext& context_;
   StateFiles files_;
+  HandoverTracker tracker_{context_.loop, context_.hosts};
   Semaphore write_mutex_{context_.loop, 1};
   /// Since when the catalogue has not named each file.
   std::map<std::string, TimePoint> obsolescence_times_;

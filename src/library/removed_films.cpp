@@ -9,6 +9,8 @@ namespace playhead {
 namespace {
 
 constexpr Duration torrent_timeout = 10s;
+/// Limits the surveys of an open operator page to 100 calls a second.
+constexpr Duration survey_lifetime_per_host = 10ms;
 
 double get_removal_time_s(const Addition& addition) { return static_cast<double>(addition.removed_at) / 1000; }
 
@@ -24,18 +26,53 @@ bool is_expired(const Addition& addition, Duration trash_retention) {
   return expires_at_s && *expires_at_s <= get_unix_time_s();
 }
 
-/// The ranking of a film's hosts omits these, but their trash stays on them.
-std::vector<HostId> list_draining_hosts(const HostDirectory& directory) {
-  std::vector<HostId> hosts;
-  std::ranges::copy_if(directory.get_summary().get_draining_hosts(), std::back_inserter(hosts),
-                       std::bind_front(&HostDirectory::is_reachable, &directory));
-  return hosts;
+/// A release clears FilmRecord::was_kept.
+bool has_been_in_library(const FilmId& film, const Addition& addition) {
+  const FilmRecord record = derive_record(film, addition);
+  const auto is_released = [](const Pin& pin) { return pin.release.status == PinStatus::withdrawn; };
+  return record.was_kept ||
+         (record.source && record.keep == false && std::ranges::any_of(std::views::values(addition.pins), is_released));
 }
 
-std::vector<HostId> list_possible_holders(const HostDirectory& directory, const FilmId& film,
-                                          const std::vector<HostId>& draining_hosts) {
-  std::vector<HostId> hosts = directory.rank_reachable_storage_hosts(film.value, candidate_host_count);
-  for (const HostId& host : draining_hosts) {
+}  // namespace
+
+Task<> RemovedFilms::update_survey(Duration maximum_age) {
+  const TimePoint earliest_time = context_.loop.now() - maximum_age;
+  const Subscription lock = co_await survey_mutex_.acquire();
+  if (survey_.start_time > earliest_time) {
+    co_return;
+  }
+  Survey survey{.is_complete = context_.hosts.get_lost_hosts().empty(), .start_time = context_.loop.now()};
+  const auto hosts = std::views::keys(context_.hosts.get_hosts());
+  std::vector<Future<>> calls;
+  for (const HostId& host : std::vector(hosts.begin(), hosts.end())) {
+    calls.push_back(start_task(context_.loop, ask_host(host, survey)));
+  }
+  for (const Future<>& call : calls) {
+    co_await call.get();
+  }
+  survey_ = std::move(survey);
+}
+
+Task<> RemovedFilms::ask_host(HostId host, Survey& survey) {
+  const Subscription permit = co_await call_permits_.acquire();
+  const auto films = co_await context_.hosts.try_call(host, list_trash_method, {}, {library_call_timeout});
+  if (!films) {
+    survey.is_complete = false;
+    co_return;
+  }
+  for (const auto& [film, lifetime] : *films) {
+    survey.expiry_times_s[film][host] =
+        lifetime ? std::optional(get_unix_time_s() + to_seconds(*lifetime)) : std::nullopt;
+  }
+}
+
+std::vector<HostId> RemovedFilms::list_possible_holders(const FilmId& film) const {
+  std::vector<HostId> hosts;
+  if (const auto holders = survey_.expiry_times_s.find(film); holders != survey_.expiry_times_s.end()) {
+    std::ranges::copy(std::views::keys(holders->second), std::back_inserter(hosts));
+  }
+  for (const HostId& host : context_.hosts.rank_possible_holders(film.value, candidate_host_count)) {
     if (std::ranges::count(hosts, host) == 0) {
       hosts.push_back(host);
     }
@@ -43,18 +80,17 @@ std::vector<HostId> list_possible_holders(const HostDirectory& directory, const 
   return hosts;
 }
 
-/// Returns the torrent that a copy of the film's restorable addition has.
-Task<std::optional<TorrentDescription>> fetch_copy_torrent(const LibraryContext& context, FilmId film) {
-  const std::shared_ptr<const FilmEntry> entry = context.catalogue.find_entry(film);
+Task<std::optional<TorrentDescription>> RemovedFilms::fetch_copy_torrent(FilmId film) {
+  const std::shared_ptr<const FilmEntry> entry = context_.catalogue.find_entry(film);
   const Addition* const addition = entry ? entry->find_restorable_addition() : nullptr;
   const FilmRecord record = addition != nullptr ? derive_record(film, *addition) : FilmRecord();
   if (!record.source) {
     co_return std::nullopt;
   }
   const CopyKey copy{film, find_source_id(record).value_or(SourceId())};
-  for (const HostId& host : list_possible_holders(context.hosts, film, list_draining_hosts(context.hosts))) {
+  for (const HostId& host : list_possible_holders(film)) {
     const auto reply =
-        co_await context.hosts.try_call(host, read_torrent_method, copy, {torrent_timeout, {}, TrafficClass::bulk});
+        co_await context_.hosts.try_call(host, read_torrent_method, copy, {torrent_timeout, {}, TrafficClass::bulk});
     if (reply && !reply->payload.empty()) {
       co_return TorrentDescription{reply->payload, "", record.source->file_index, record.source->appended_file_indexes};
     }
@@ -62,46 +98,38 @@ Task<std::optional<TorrentDescription>> fetch_copy_torrent(const LibraryContext&
   co_return std::nullopt;
 }
 
-/// Returns whether the library has had the whole source of `record`, and every host that may hold it denies having any.
-Task<bool> is_source_reclaimed(const LibraryContext& context, FilmRecord record) {
-  if (!record.was_kept || !context.hosts.get_lost_hosts().empty()) {
-    co_return false;
+Task<std::vector<RemovedFilm>> RemovedFilms::list_films() {
+  if (!context_.catalogue.list_removed_films().empty()) {
+    co_await update_survey(survey_lifetime_per_host * std::ssize(context_.hosts.get_hosts()));
   }
-  std::vector<HostId> hosts = context.hosts.rank_storage_hosts(record.id.value, candidate_host_count);
-  std::ranges::copy(list_draining_hosts(context.hosts), std::back_inserter(hosts));
-  const std::vector<CopyQuery> queries{{record.id, 1, find_source_id(record).value_or(SourceId())}};
-  for (const HostId& host : hosts) {
-    const auto films = co_await context.hosts.try_call(host, find_whole_copies_method, queries, {library_call_timeout});
-    if (!films || !films->empty()) {
-      co_return false;
-    }
-  }
-  co_return true;
-}
-
-}  // namespace
-
-std::vector<RemovedFilm> list_removed_films(const Catalogue& catalogue, Duration trash_retention) {
   std::vector<RemovedFilm> films;
-  for (const FilmId& film : catalogue.list_removed_films()) {
-    const std::shared_ptr<const FilmEntry> entry = catalogue.find_entry(film);
+  for (const FilmId& film : context_.catalogue.list_removed_films()) {
+    const std::shared_ptr<const FilmEntry> entry = context_.catalogue.find_entry(film);
     const Addition* const addition = entry ? entry->find_restorable_addition() : nullptr;
-    if (addition != nullptr && !is_expired(*addition, trash_retention) && !is_abandoned_upload(*entry)) {
-      const FilmRecord record = derive_record(film, *addition);
-      films.push_back({film, record.title, get_removal_time_s(*addition),
-                       find_expiry_time_s(*addition, trash_retention), record.source ? record.source->size : 0, 0,
-                       find_source_id(record).value_or(SourceId())});
+    if (addition == nullptr || is_abandoned_upload(*entry)) {
+      continue;
     }
+    std::optional<double> expires_at_s = find_expiry_time_s(*addition, trash_retention_);
+    if (is_expired(*addition, trash_retention_)) {
+      const auto holders = survey_.expiry_times_s.find(film);
+      if (holders == survey_.expiry_times_s.end()) {
+        continue;
+      }
+      const auto times = std::views::values(holders->second);
+      expires_at_s = std::ranges::min(times) ? std::ranges::max(times) : std::nullopt;
+    }
+    const FilmRecord record = derive_record(film, *addition);
+    films.push_back({film, record.title, get_removal_time_s(*addition), expires_at_s,
+                     record.source ? record.source->size : 0, 0, find_source_id(record).value_or(SourceId())});
   }
   std::ranges::sort(films, {}, [](const RemovedFilm& film) { return std::pair(-film.removed_at_s, film.film_id); });
-  return films;
+  co_return films;
 }
 
-Task<std::vector<RemovedFilm>> count_removed_copies(const LibraryContext& context, std::vector<RemovedFilm> films) {
+Task<std::vector<RemovedFilm>> RemovedFilms::count_copies(std::vector<RemovedFilm> films) {
   std::map<HostId, std::vector<CopyQuery>> queries;
-  const std::vector<HostId> draining_hosts = list_draining_hosts(context.hosts);
   for (const RemovedFilm& film : films) {
-    for (const HostId& host : list_possible_holders(context.hosts, film.film_id, draining_hosts)) {
+    for (const HostId& host : list_possible_holders(film.film_id)) {
       queries[host].push_back({film.film_id, film.size_bytes, film.source_id});
     }
   }
@@ -109,7 +137,7 @@ Task<std::vector<RemovedFilm>> count_removed_copies(const LibraryContext& contex
   replies.reserve(queries.size());
   for (const auto& [host, host_queries] : queries) {
     replies.push_back(start_task(
-        context.loop, context.hosts.try_call(host, find_whole_copies_method, host_queries, {library_call_timeout})));
+        context_.loop, context_.hosts.try_call(host, find_whole_copies_method, host_queries, {library_call_timeout})));
   }
   for (const auto& reply : replies) {
     const std::set<FilmId> whole_films = (co_await reply.get()).value_or(std::set<FilmId>());
@@ -120,22 +148,24 @@ Task<std::vector<RemovedFilm>> count_removed_copies(const LibraryContext& contex
   co_return films;
 }
 
-Task<> undelete_film(const LibraryContext& context, FilmId film, Duration trash_retention) {
-  std::optional<TorrentDescription> torrent = co_await fetch_copy_torrent(context, film);
-  // A holder that has been down keeps its copy after the listed expiry.
-  if (!torrent && !co_await context.catalogue.fetch_film(film)) {
-    const std::shared_ptr<const FilmEntry> entry = context.catalogue.find_entry(film);
+Task<> RemovedFilms::undelete_film(FilmId film) {
+  std::optional<TorrentDescription> torrent = co_await fetch_copy_torrent(film);
+  if (!torrent && !co_await context_.catalogue.fetch_film(film)) {
+    co_await update_survey({});
+    const bool is_complete = survey_.is_complete;
+    const std::shared_ptr<const FilmEntry> entry = context_.catalogue.find_entry(film);
     const Addition* const addition = entry ? entry->find_restorable_addition() : nullptr;
-    if (addition != nullptr && is_expired(*addition, trash_retention)) {
+    if (survey_.expiry_times_s.contains(film)) {
+      torrent = co_await fetch_copy_torrent(film);
+    } else if (addition != nullptr && is_expired(*addition, trash_retention_)) {
       throw Error(ErrorCode::not_found,
                   fmt::format("film {} has expired from the trash; add its torrent or files", film));
-    }
-    if (addition != nullptr && co_await is_source_reclaimed(context, derive_record(film, *addition))) {
+    } else if (addition != nullptr && is_complete && has_been_in_library(film, *addition)) {
       throw Error(ErrorCode::not_found,
                   fmt::format("no host has a copy of film {} in its trash any more; add its torrent or files", film));
     }
   }
-  co_await context.catalogue.undelete_film(film, std::move(torrent));
+  co_await context_.catalogue.undelete_film(film, std::move(torrent));
 }
 
 }  // namespace playhead

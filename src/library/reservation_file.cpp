@@ -25,7 +25,7 @@ void ReservationFile::restore_reservations() {
     // RoomClaims decides among the repairs of kept films.
     if (const auto record = context_.catalogue.find_summary(film);
         record && !record->was_kept && record->keep.value_or(context_.options.keep)) {
-      space_.reserve({film, find_source_id(*record).value_or(SourceId())}, size_bytes);
+      space_.reserve({film, find_source_id(*record).value_or(SourceId())}, size_bytes, LibrarySpace::Purpose::new_film);
     }
   }
 }

@@ -97,7 +97,12 @@ Task<SegmentListing> FleetSegments::query_replicas(TrackKey track, SegmentRange 
                                                  co_await replica_.list_known_segments(track, range));
   std::set<std::vector<HostId>> replica_sets;
   for (const SegmentShard& shard : list_shards(track, range)) {
-    for (const HostId& replica : *replica_sets.insert(hosts_.find_replica_hosts(shard)).first) {
+    std::vector<HostId> hosts = *replica_sets.insert(hosts_.find_replica_hosts(shard)).first;
+    // It has only the new segments, so its answer does not stand for that of a replica host.
+    if (const std::optional<HostId> substitute = hosts_.find_substitute_replica(shard)) {
+      hosts.push_back(*substitute);
+    }
+    for (const HostId& replica : hosts) {
       if (hosts_.is_local(replica)) {
         listing->answered_replicas.insert(replica);
       } else if (listing->pending_replicas.insert(replica).second) {

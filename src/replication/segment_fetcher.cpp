@@ -118,6 +118,10 @@ Task<OptionalSegment> SegmentFetcher::search_sources(TransferKey transfer_key) {
       sources.begin() +
       std::ranges::count_if(transfer_key.providers, [this](const HostId& host) { return !hosts_.is_local(host); });
   std::ranges::move(hosts_.sort_by_proximity({first_replica, sources.end()}), first_replica);
+  if (const auto substitute = hosts_.find_substitute_replica(SegmentShard(key));
+      substitute && !hosts_.is_local(*substitute)) {
+    sources.push_back(*substitute);
+  }
   std::vector<SearchAttempt<ChecksummedBytes>> attempts;
   for (std::set<HostId> seen_hosts; const HostId& source : sources) {
     if (seen_hosts.insert(source).second) {

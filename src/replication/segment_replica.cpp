@@ -148,7 +148,8 @@ Task<bool> SegmentReplica::copy_urgently(SegmentKey key, RpcContext context) {
 
 bool SegmentReplica::accepts_copies(const SegmentShard& shard) const {
   // A film that counts as removed here may have been added again, so its provider must repeat the offer.
-  return !local_.is_removed(shard.track.film) && !hosts_.get_local_host().is_draining && hosts_.is_replica_host(shard);
+  return !local_.is_removed(shard.track.film) && !hosts_.get_local_host().is_draining &&
+         (hosts_.is_replica_host(shard) || hosts_.find_substitute_replica(shard) == hosts_.get_local_host().id);
 }
 
 void SegmentReplica::add_to_backlog(const HostId& provider, const SegmentKey& key) {

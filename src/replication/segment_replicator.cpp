@@ -7,6 +7,8 @@ namespace playhead {
 namespace {
 
 constexpr Duration offer_timeout = 10s;
+/// From an offer to a deletion that rests on its answers.
+constexpr Duration max_confirmation_age = 2s;
 constexpr Duration min_retry_delay = 200ms;
 constexpr Duration max_retry_delay = 8s;
 /// The other replica has normally copied a new segment after this time, so the offer causes no second transfer.
@@ -23,7 +25,7 @@ constexpr std::size_t max_background_call_count = 8;
 }  // namespace
 
 std::size_t SegmentReplicator::Offer::count_copies(SegmentIndex index) const {
-  return std::ranges::count_if(confirmations, [index](const SegmentSet& stored) { return stored.contains(index); });
+  return std::ranges::count_if(confirmations, [index](const auto& entry) { return entry.second.contains(index); });
 }
 
 SegmentReplicator::SegmentReplicator(EventLoop& loop, HostDirectory& hosts, LocalSegments& local)
@@ -42,6 +44,10 @@ void SegmentReplicator::start() {
 void SegmentReplicator::replicate_segment(const SegmentKey& key) {
   Offer offer{{key.track}};
   offer.content.segments.insert(key.index);
+  if (const auto substitute = hosts_.find_substitute_replica(SegmentShard(key));
+      substitute != hosts_.get_local_host().id) {
+    offer.substitute = substitute;
+  }
   loop_.spawn(replicate_shards({{SegmentShard(key), offer}}, true));
 }
 
@@ -70,7 +76,9 @@ Task<> SegmentReplicator::send_queued_offers() {
 }
 
 Task<> SegmentReplicator::hand_over_segments() {
-  Offers offers = co_await send_offers(co_await collect_offers([](const SegmentShard&) { return true; }), false);
+  Offers offers = co_await collect_offers([](const SegmentShard&) { return true; });
+  erase_handed_over_segments(offers);
+  offers = co_await send_offers(std::move(offers), false);
   for (auto& [shard, offer] : offers) {
     for (const SegmentKey& key : offer.content.list_keys()) {
       if (offer.confirmations.empty() || offer.count_copies(key.index) > 0) {
@@ -83,14 +91,37 @@ Task<> SegmentReplicator::hand_over_segments() {
 }
 
 Task<std::int64_t> SegmentReplicator::count_segments_awaiting_copies() {
+  Offers offers = co_await collect_offers([](const SegmentShard&) { return true; });
+  erase_handed_over_segments(offers);
+  offers = co_await send_offers(std::move(offers), false);
+  erase_handed_over_segments(offers);
   std::int64_t count = 0;
-  for (const auto& [shard, offer] :
-       co_await send_offers(co_await collect_offers([](const SegmentShard&) { return true; }), false)) {
-    count += std::ranges::count_if(offer.content.list_keys(), [&content = offer](const SegmentKey& key) {
-      return content.count_copies(key.index) < content.replica_count - content.refusal_count;
-    });
+  for (const auto& [shard, offer] : offers) {
+    count += std::ssize(offer.content.list_keys());
   }
   co_return count;
+}
+
+void SegmentReplicator::erase_handed_over_segments(Offers& offers) const {
+  for (auto& [shard, offer] : offers) {
+    const auto confirmations = handed_over_segments_.find(shard);
+    const std::vector<HostId> replicas = hosts_.find_remote_replica_hosts(shard);
+    if (confirmations == handed_over_segments_.end() || replicas.empty()) {
+      continue;
+    }
+    for (const SegmentKey& key : offer.content.list_keys()) {
+      const auto has_confirmed = [&](const HostId& replica) {
+        const auto found = confirmations->second.find(replica);
+        return found != confirmations->second.end() && hosts_.is_staying(replica) &&
+               found->second.incarnation == hosts_.get_incarnation(replica) &&
+               found->second.segments.contains(key.index);
+      };
+      if (std::ranges::all_of(replicas, has_confirmed)) {
+        offer.content.segments.erase(key.index);
+      }
+    }
+  }
+  std::erase_if(offers, [](const auto& entry) { return entry.second.content.segments.empty(); });
 }
 
 Task<> SegmentReplicator::offer_changed_shards() {
@@ -104,6 +135,7 @@ Task<> SegmentReplicator::offer_changed_shards() {
       const std::uint64_t digest = compute_replicas_digest(shard);
       return std::exchange(offered_replicas_[shard], digest) != digest;
     });
+    erase_handed_over_segments(offers);
     co_await replicate_shards(std::move(offers), false);
     std::erase_if(offered_replicas_, [this](const auto& entry) {
       const auto key = store_.get_table().find_next({entry.first.track, entry.first.get_range().begin});
@@ -182,7 +214,12 @@ Task<SegmentReplicator::Offers> SegmentReplicator::send_offers(Offers offers, bo
   std::map<HostId, std::vector<Offer*>> offers_by_replica;
   for (auto& [shard, offer] : offers) {
     offer.content.removal_version = local_.get_removal_version(shard.track.film);
-    for (const HostId& replica : hosts_.find_remote_replica_hosts(shard)) {
+    offer.send_time = loop_.now();
+    std::vector<HostId> replicas = hosts_.find_remote_replica_hosts(shard);
+    if (offer.substitute && std::ranges::count(replicas, *offer.substitute) == 0) {
+      replicas.push_back(*offer.substitute);
+    }
+    for (const HostId& replica : replicas) {
       offers_by_replica[replica].push_back(&offer);
       ++offer.replica_count;
     }
@@ -197,13 +234,29 @@ Task<SegmentReplicator::Offers> SegmentReplicator::send_offers(Offers offers, bo
     const OfferReply answers = co_await replies.at(replica).get();
     for (std::size_t index = 0; index < std::min(answers.size(), replica_offers.size()); ++index) {
       if (answers[index]) {
-        replica_offers.at(index)->confirmations.push_back(*answers[index]);
-      } else {
-        ++replica_offers.at(index)->refusal_count;
+        replica_offers.at(index)->confirmations[replica] = *answers[index];
       }
     }
   }
+  if (hosts_.get_local_host().is_retiring) {
+    record_handed_over_segments(offers);
+  }
   co_return offers;
+}
+
+void SegmentReplicator::record_handed_over_segments(const Offers& offers) {
+  for (const auto& [shard, offer] : offers) {
+    for (const auto& [replica, segments] : offer.confirmations) {
+      if (!hosts_.is_staying(replica)) {
+        continue;
+      }
+      HandedOverSegments& confirmed = handed_over_segments_[shard][replica];
+      if (std::exchange(confirmed.incarnation, hosts_.get_incarnation(replica)) != confirmed.incarnation) {
+        confirmed.segments = {};
+      }
+      std::ranges::for_each(segments, [&confirmed](SegmentRange range) { confirmed.segments.insert(range); });
+    }
+  }
 }
 
 Task<OfferReply> SegmentReplicator::call_replica(HostId replica, std::vector<ShardSegments> shards, bool is_urgent) {
@@ -226,17 +279,22 @@ Task<bool> SegmentReplicator::remove_surplus_replicas(SegmentShard shard, Offer 
   // A gateway keeps its site's copy, and any host keeps the one that a held replica host cannot take.
   if (hosts_.is_replica_host(shard) || hosts_.get_local_host().is_draining ||
       hosts_.find_site_gateway(shard) == hosts_.get_local_host().id ||
-      hosts_.count_held_copies(shard.get_rendezvous_key(), replica_count) == 1) {
+      (hosts_.count_held_copies(shard.get_rendezvous_key(), replica_count) == 1 && !offer.substitute)) {
     co_return offer.confirmations.size() == offer.replica_count;
   }
-  const auto is_view_unchanged = [this, hosts_version] { return hosts_.get_version() == hosts_version; };
+  // The replicas of a slow host may have evicted what they confirmed.
+  const auto is_offer_current = [&] { return loop_.now() <= offer.send_time + max_confirmation_age; };
+  const auto is_removable = [&] { return hosts_.get_version() == hosts_version && is_offer_current(); };
+  if (!is_offer_current() && offer.confirmations.size() == replica_count) {
+    offer = (co_await send_offers({{shard, Offer{offer.content, offer.substitute}}}, false)).at(shard);
+  }
   bool is_finished = true;
   for (const SegmentKey& key : offer.content.list_keys()) {
     if (store_.is_library_index(key)) {
       continue;
     }
     if (offer.count_copies(key.index) == replica_count) {
-      co_await store_.remove_surplus_copy(key, is_view_unchanged);
+      co_await store_.remove_surplus_copy(key, is_removable);
     }
     is_finished = is_finished && !store_.get_table().contains(key);
   }

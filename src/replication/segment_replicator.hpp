@@ -8,8 +8,9 @@ namespace playhead {
 /// The sending side of replication. It offers each new segment to its replicas at once, and a whole shard whenever one
 /// of its replicas has changed or restarted.
 ///
-/// It deletes a copy only after two hosts that count themselves as replicas have confirmed theirs, and only if its own
-/// view has not changed since it asked. So hosts with different views never delete all copies between them.
+/// It deletes a copy only after two hosts that count themselves as replicas have confirmed theirs, and only if it
+/// has just asked and its own view has not changed since. So hosts with different views never delete all copies between
+/// them.
 class SegmentReplicator {
  public:
   SegmentReplicator(EventLoop& loop, HostDirectory& hosts, LocalSegments& local);
@@ -26,16 +27,27 @@ class SegmentReplicator {
  private:
   struct Offer {
     ShardSegments content;
+    /// A host that gets the offer beside the replica hosts.
+    std::optional<HostId> substitute;
+    TimePoint send_time;
     std::size_t replica_count = 0;
-    /// The remote replicas that have declined the offer.
-    std::size_t refusal_count = 0;
     /// The segments of each remote replica that has accepted the offer.
-    std::vector<SegmentSet> confirmations;
+    std::map<HostId, SegmentSet> confirmations;
 
     std::size_t count_copies(SegmentIndex index) const;
   };
   using Offers = std::map<SegmentShard, Offer>;
 
+  /// What a replica host has confirmed since this host began to retire.
+  struct HandedOverSegments {
+    std::int64_t incarnation = 0;
+    SegmentSet segments;
+  };
+
+  /// Leaves in `offers` only the segments that one of their replica hosts has yet to confirm. A replica may have
+  /// evicted the others since, as any cache does; offering them again would only evict more.
+  void erase_handed_over_segments(Offers& offers) const;
+  void record_handed_over_segments(const Offers& offers);
   Task<> offer_changed_shards();
   Task<> send_queued_offers();
   Task<> stagger_repair(std::int64_t previous_host_count);
@@ -57,6 +69,7 @@ class SegmentReplicator {
   SegmentStore& store_ = local_.get_store();
   /// The digest of the replicas to which each shard was last offered. An unfinished offer has no entry.
   std::map<SegmentShard, std::uint64_t> offered_replicas_;
+  std::map<SegmentShard, std::map<HostId, HandedOverSegments>> handed_over_segments_;
   bool has_unfinished_offers_ = false;
   Condition changed_;
   std::set<SegmentKey> queued_keys_;

@@ -59,7 +59,8 @@ class SegmentService {
   /// Returns whether `provider` or a replica host of `key` is known to have evicted it for a lack of space.
   virtual Task<bool> was_evicted(SegmentKey key, HostId provider) = 0;
 
-  /// Offers every stored shard, and returns how many segments are lacking on a replica host that has not declined them.
+  /// For a retiring host. Offers the segments that one of their replica hosts has yet to confirm, and returns their
+  /// number.
   virtual Task<std::int64_t> count_segments_awaiting_copies() = 0;
 
   /// Spares `range` from eviction, here and at its replicas, while the result lives.

@@ -27,7 +27,7 @@ FleetSourceManager::FleetSourceManager(const Dependencies& dependencies)
       holder_(library_context_, dependencies.source_store, dependencies.library_space, dependencies.state_files,
               dependencies.trash_retention),
       metadata_holder_(library_context_, dependencies.segment_store, dependencies.source_store, holder_),
-      keeper_(library_context_, dependencies.source_store, dependencies.load_media_index, dependencies.trash_retention),
+      keeper_(library_context_, dependencies.load_media_index, dependencies.trash_retention),
       reader_(library_context_, dependencies.source_store),
       writer_(library_context_, keeper_, reader_, dependencies.repair_bytes_per_second),
       posters_(library_context_, dependencies.state_files),

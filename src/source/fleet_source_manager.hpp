@@ -41,6 +41,7 @@ class FleetSourceManager final : public FilmSourceManager {
   void start();
   LibraryKeeper& get_library() { return keeper_; }
   FilmTransfer& get_transfer() { return transfer_; }
+  CopyHandover& get_copy_handover() { return holder_.get_handover(); }
   PosterStore& get_posters() { return posters_; }
 
   std::shared_ptr<FilmSource> open_source(const FilmId& film, const TorrentDescription& torrent) override;

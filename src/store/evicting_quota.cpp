@@ -12,6 +12,8 @@ namespace {
 constexpr std::int64_t reserve_divisor = 20;
 constexpr std::int64_t maximum_reserve_bytes = 1'000'000'000;
 constexpr Duration measurement_interval = 1s;
+/// That of a segment of audio.
+constexpr std::int64_t small_file_size = 32'768;
 /// A smaller fraction of the limit is ordinary fluctuation of the free space.
 constexpr std::int64_t regained_space_divisor = 20;
 
@@ -40,10 +42,11 @@ constexpr auto eviction_rules = std::to_array<EvictionRule>({
 
 }  // namespace
 
-EvictingQuota::EvictingQuota(EventLoop& loop, std::int64_t quota_bytes, SpaceQuery query_space)
+EvictingQuota::EvictingQuota(EventLoop& loop, std::int64_t quota_bytes, SpaceQuery query_space, SpaceQuery query_inodes)
     : loop_(loop),
       quota_bytes_(quota_bytes == 0 ? std::numeric_limits<std::int64_t>::max() : quota_bytes),
       query_space_(std::move(query_space)),
+      query_inodes_(std::move(query_inodes)),
       eviction_mutex_(loop, 1) {}
 
 Subscription EvictingQuota::add_consumer(std::vector<Content> contents, QuotaConsumer& consumer) {
@@ -88,6 +91,13 @@ Task<> EvictingQuota::update_limit() {
     const std::int64_t space = available_bytes + std::min(previously_used_bytes, get_used_bytes());
     file_system_limit_bytes_ = space - std::min(space / reserve_divisor, maximum_reserve_bytes);
   }
+  if (query_inodes_) {
+    const std::int64_t spare_count = co_await run_blocking(loop_, query_inodes_);
+    // Repeated measurements correct the assumed size of a file.
+    inode_limit_bytes_ = spare_count < 0
+                             ? std::max(get_cache_bytes() + spare_count * small_file_size, get_cache_bytes() * 3 / 4)
+                             : std::numeric_limits<std::int64_t>::max();
+  }
   next_measurement_time_ = loop_.now() + measurement_interval;
 }
 
@@ -127,6 +137,9 @@ Task<> EvictingQuota::make_room(std::int64_t size) {
 }
 
 std::string EvictingQuota::describe_limit() const {
+  if (inode_limit_bytes_ == get_cache_limit_bytes()) {
+    return "the data directory's file system, which is short of inodes,";
+  }
   return quota_bytes_ <= file_system_limit_bytes_
              ? fmt::format("store.quota_bytes ({})", format_bytes(quota_bytes_))
              : fmt::format("the quota of {} that the data directory's file system leaves",

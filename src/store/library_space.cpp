@@ -35,17 +35,21 @@ bool LibrarySpace::is_small_repair(const CopyKey& copy, std::int64_t size_bytes)
   return size_bytes - stored_bytes <= stored_bytes / 4;
 }
 
-bool LibrarySpace::has_room(const CopyKey& copy, std::int64_t size_bytes) const {
-  return compute_missing_bytes(copy, size_bytes) <= get_available_bytes() || is_small_repair(copy, size_bytes);
+bool LibrarySpace::has_room(const CopyKey& copy, std::int64_t size_bytes, Purpose purpose) const {
+  const std::int64_t missing_bytes = compute_missing_bytes(copy, size_bytes);
+  const bool spares_trash = missing_bytes == 0 || missing_bytes <= get_free_bytes();
+  return (missing_bytes <= get_available_bytes() && (spares_trash || purpose == Purpose::new_film)) ||
+         is_small_repair(copy, size_bytes);
 }
 
-bool LibrarySpace::reserve(const CopyKey& copy, std::int64_t size_bytes) {
-  if (!has_room(copy, size_bytes)) {
+bool LibrarySpace::reserve(const CopyKey& copy, std::int64_t size_bytes, Purpose purpose) {
+  if (!has_room(copy, size_bytes, purpose)) {
     return false;
   }
-  reservations_[copy.film] = {
-      copy.source, size_bytes,
-      compute_missing_bytes(copy, size_bytes) > get_free_bytes() && !is_small_repair(copy, size_bytes)};
+  const bool relies_on_trash = purpose == Purpose::new_film &&
+                               compute_missing_bytes(copy, size_bytes) > get_free_bytes() &&
+                               !is_small_repair(copy, size_bytes);
+  reservations_[copy.film] = {copy.source, size_bytes, relies_on_trash, purpose};
   return true;
 }
 
@@ -68,7 +72,7 @@ std::int64_t LibrarySpace::get_projected_bytes() const {
 std::map<FilmId, std::int64_t> LibrarySpace::list_pending_reservations() const {
   std::map<FilmId, std::int64_t> sizes;
   for (const auto& [film, reservation] : reservations_) {
-    if (compute_unwritten_bytes(film, reservation) > 0) {
+    if (reservation.purpose != Purpose::part_repair && compute_unwritten_bytes(film, reservation) > 0) {
       sizes.emplace_hint(sizes.end(), film, reservation.size_bytes);
     }
   }

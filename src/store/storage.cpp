@@ -1,5 +1,7 @@
 #include "store/storage.hpp"
 
+#include <sys/statvfs.h>
+
 #include "core/metrics.hpp"
 #include "store/library_space.hpp"
 #include "store/segment_store.hpp"
@@ -12,6 +14,20 @@ constexpr std::size_t check_file_size = 1 << 20;
 constexpr Duration measurement_interval = 10s;
 /// A shorter failure starts no repair of the disk's films.
 constexpr Duration failure_grace_period = 10s;
+/// A tenth of the inodes stays free, up to this many.
+constexpr std::int64_t maximum_inode_reserve = 10'000;
+
+/// Returns the number of free inodes less the reserve, or 0 if that is more. A file system that has no fixed number of
+/// them reports 0 of 0.
+std::int64_t count_spare_inodes(const std::filesystem::path& directory) {
+  struct statvfs status{};
+  if (::statvfs(directory.c_str(), &status) != 0) {
+    // The query of the free bytes reports the failure.
+    return 0;
+  }
+  const auto reserve = std::min<fsfilcnt_t>(status.f_files / 10, maximum_inode_reserve);
+  return static_cast<std::int64_t>(std::min(status.f_favail, reserve)) - static_cast<std::int64_t>(reserve);
+}
 
 }  // namespace
 
@@ -33,8 +49,9 @@ Storage::Storage(EventLoop& loop, const std::filesystem::path& data_directory, c
     : loop_(loop),
       data_directory_(data_directory),
       disk_(&disk),
-      quota_(std::make_unique<EvictingQuota>(loop, options.quota_bytes,
-                                             [this] { return disk_->get_available_bytes(data_directory_); })),
+      quota_(std::make_unique<EvictingQuota>(
+          loop, options.quota_bytes, [this] { return disk_->get_available_bytes(data_directory_); },
+          [this] { return count_spare_inodes(data_directory_); })),
       segment_store_(
           std::make_unique<SegmentStore>(loop, SegmentFiles(data_directory, disk), *quota_, options.block_size)),
       source_store_(std::make_unique<SourceStore>(loop, SourceFiles(data_directory, disk), *quota_,

@@ -1,16 +1,18 @@
 """Saved segments under damage, a quota and a full disk."""
 
+import shutil
 import subprocess
 from contextlib import closing
 from pathlib import Path
 
 import pytest
 
-from harness import Host, get_error_code, make_sample_film, make_synthetic_film, wait_until
+from harness import Host, get_error_code, make_sample_film, make_synthetic_film, send_request, wait_until
 from harness.commands import get_output, run_on_host
 from harness.releases import seed_release
 
 RENDITION = "360p"
+UNSHARE = ["unshare", "--map-root-user", "--mount"]
 
 
 def find_segment_files(hosts, index):
@@ -83,14 +85,17 @@ def test_quota_evicts_what_no_playhead_needs(environment, swarm, synthetic_film)
     assert sum(path.stat().st_size for path in files) <= quota_bytes * 1.01
 
 
+def skip_without_mounts(environment):
+    if subprocess.run([*UNSHARE, "mount", "-t", "tmpfs", "tmpfs", environment.directory]).returncode != 0:
+        pytest.skip("mounting a file system requires user namespaces")
+
+
 def start_host_on_small_file_system(environment, size, config):
-    unshare = ["unshare", "--map-root-user", "--mount"]
-    if subprocess.run([*unshare, "mount", "-t", "tmpfs", "tmpfs", environment.directory]).returncode != 0:
-        pytest.skip("mounting a small file system requires user namespaces")
+    skip_without_mounts(environment)
     host = Host(environment.directory, "host", config)
     host.data_directory.mkdir()
     mount_and_run = f'mount -t tmpfs -o size={size} tmpfs "$0" && exec "$@"'
-    host.command = [*unshare, "sh", "-c", mount_and_run, host.data_directory, *host.command]
+    host.command = [*UNSHARE, "sh", "-c", mount_and_run, host.data_directory, *host.command]
     return environment.start_process(host)
 
 
@@ -163,6 +168,30 @@ def test_prefetch_on_a_small_file_system_causes_no_refusal(environment, syntheti
     assert host.call_api("GET", "/v1/hosts")["hosts"][0]["store"]["quota_bytes"] < 60 * 2**20 * 0.96
 
 
+def test_cache_is_evicted_when_the_inodes_run_out(environment, swarm, synthetic_film):
+    host = start_host_on_small_file_system(environment, "500m,nr_inodes=300", {"encoder.simulated_cost": "skip"})
+    viewing = host.open_viewing(host.add_film(swarm.torrent_path))
+
+    for index in range(0, 200, 2):
+        viewing.seek(2 * index)
+        assert viewing.fetch_segment(index) == synthetic_film.compute_reference(RENDITION, index)
+
+    assert host.list_events("segment_removed", reason="evicted")
+
+
+def test_host_starts_on_a_read_only_file_system(environment):
+    host = environment.start_host()
+    get_output(run_on_host(host, "add", f"magnet:?xt=urn:btih:{1:040x}"))
+    host.stop()
+    skip_without_mounts(environment)
+    mount_and_run = 'mount --bind -o ro "$0" "$0" && exec "$@"'
+    host.command = [*UNSHARE, "sh", "-c", mount_and_run, host.data_directory, *host.command]
+
+    host.start()
+
+    assert host.call_api("GET", "/v1/films")["total_count"] == 1
+
+
 def test_single_host_removes_a_film_from_a_full_file_system(environment):
     host = start_host_on_small_file_system(environment, "16m", {"source.check_interval_s": 2})
     data_directory = Path(f"/proc/{host.pid}/root{host.data_directory}")
@@ -177,6 +206,35 @@ def test_single_host_removes_a_film_from_a_full_file_system(environment):
         (data_directory / "filler").unlink()
 
     assert host.call_api("GET", "/v1/films")["total_count"] == 0
+
+
+@pytest.mark.parametrize("command", ["remove", "release"])
+def test_single_host_purges_after_a_removal_has_freed_nothing(environment, command):
+    host = start_host_on_small_file_system(environment, "16m", {})
+    data_directory = Path(f"/proc/{host.pid}/root{host.data_directory}")
+    removed, purged = (f"{number:040x}" for number in (1, 2))
+    for film_id in (removed, purged):
+        get_output(run_on_host(host, "add", f"magnet:?xt=urn:btih:{film_id}"))
+    wait_until((data_directory / "removal-reserve").exists, "the reserve file")
+    fill_file_system(data_directory / "filler")
+    get_output(run_on_host(host, "remove", removed))
+    fill_file_system(data_directory / "second-filler")
+
+    assert run_on_host(host, command, "--purge", purged).returncode == 0
+
+
+def test_kept_film_plays_after_the_quota_has_left_no_room_for_its_index(environment, swarm, synthetic_film):
+    host = environment.start_host()
+    film_id = host.add_film(swarm.torrent_path)
+    host.wait_until_recorded_as_kept(film_id)
+    host.stop()
+    shutil.rmtree(host.data_directory / "segments")
+    host.config["store.quota_bytes"] = synthetic_film.path.stat().st_size // 2
+    host.start()
+
+    link = get_output(run_on_host(host, "link", film_id, "--original")).strip()
+
+    assert send_request("GET", link).content == synthetic_film.path.read_bytes()
 
 
 @pytest.mark.parametrize("state", ["paused", "playing"])

@@ -74,6 +74,21 @@ def test_magnet_link_of_a_removed_film_is_added_from_the_trash_without_its_swarm
         assert_plays(host, film_id, film)
 
 
+def test_film_that_is_not_its_torrents_largest_file_is_added_from_the_trash(environment, film):
+    host = environment.start_host(CONFIG)
+    files = {"Film.720p.mkv": film.path.read_bytes(), "Film.1080p.mkv": bytes(2_000_000)}
+    with seed_release(environment, "Film", files) as release:
+        film_id = host.add_film(release.torrent_path)
+        wait_for_state(host, film_id, "kept")
+    release.seeder.kill()
+
+    get_output(run_on_host(host, "remove", film_id))
+    host.restart()
+    host.add_film(release.torrent_path)
+
+    assert_plays(host, film_id, film)
+
+
 def test_one_directory_of_the_library_brings_a_film_back(environment, film):
     host = environment.start_host(CONFIG)
     film_id = keep_film(environment, host, film)
@@ -129,7 +144,7 @@ def test_purge_that_is_refused_during_an_upgrade_does_not_release_the_film(envir
     assert wait_for_state(host, film_id, "kept", "not_kept")["state"] == "kept"
 
 
-def test_trash_of_retiring_hosts_is_counted(environment, film):
+def test_trash_of_retiring_hosts_is_counted_and_outlasts_them(environment, film):
     hosts = environment.start_cluster(3, CONFIG).hosts
     film_id = keep_film(environment, hosts[0], film)
     (remaining_host,) = [host for host in hosts if not list_chunk_files([host])]
@@ -140,13 +155,20 @@ def test_trash_of_retiring_hosts_is_counted(environment, film):
         if host is not remaining_host:
             get_output(run_on_host(remaining_host, "retire", host.address))
 
-    wait_until(lambda: list_removed_films(remaining_host)[0]["copy_count"] == 2, "both copies to be counted")
+    wait_until(lambda: list_removed_films(remaining_host)[0]["copy_count"] == 3, "all copies to be counted")
+    for host in hosts:
+        if host is not remaining_host:
+            host.stop()
+    get_output(run_on_host(remaining_host, "undelete", film_id))
+    assert_plays(remaining_host, film_id, film)
 
 
-def test_film_whose_trash_has_given_way_cannot_be_undeleted(environment, film, tmp_path):
+@pytest.mark.parametrize("commands", [["remove"], ["release", "remove"]])
+def test_film_whose_trash_has_given_way_cannot_be_undeleted(environment, film, tmp_path, commands):
     host = environment.start_host(CONFIG | {"store.quota_bytes": 20_000_000, "store.library_fraction": 0.125})
     film_id = keep_film(environment, host, film)
-    get_output(run_on_host(host, "remove", film_id))
+    for command in commands:
+        get_output(run_on_host(host, command, film_id))
     keep_film(environment, host, make_synthetic_film(tmp_path / "next.mkv", duration_s=20, size_bytes=1_600_000))
     host.wait_for_event("source_purged", film=film_id, reason="reclaimed")
 

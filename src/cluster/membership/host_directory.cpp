@@ -214,7 +214,7 @@ void HostDirectory::forget_lost_host(const HostId& host) {
   last_forget_time_ = loop_.now();
   update_fleet_size(0);
   if (get_held_hosts().contains(host)) {
-    outages_.release_host(host);
+    outages_.forget_host(host);
     changed_hosts_.insert(host);
     publish_version();
   }
@@ -333,9 +333,10 @@ std::vector<HostId> HostDirectory::rank_possible_holders(std::string_view key, s
 }
 
 std::size_t HostDirectory::count_held_copies(std::string_view key, std::size_t copy_count) const {
-  return get_held_hosts().empty() ? 0
-                                  : std::ranges::count_if(rank_with_held_hosts(key, copy_count),
-                                                          std::bind_front(&HostDirectory::is_held, this));
+  return get_held_hosts().empty()
+             ? 0
+             : std::ranges::count_if(rank_with_held_hosts(key, copy_count),
+                                     [this](const HostId& host) { return get_held_hosts().contains(host); });
 }
 
 bool HostDirectory::is_likely_owner(const FilmId& film) const {
@@ -355,7 +356,9 @@ std::vector<HostId> HostDirectory::find_replica_hosts(const SegmentShard& shard)
   const std::string key = shard.get_rendezvous_key();
   std::vector<HostId> replicas =
       active_hosts_.rank_storage_hosts(key, replica_count, [](const HostInfo& host) { return !host.is_sick; });
-  const std::size_t held_count = std::erase_if(replicas, std::bind_front(&HostDirectory::is_held, this));
+  const std::size_t held_count =
+      std::erase_if(replicas, [this](const HostId& host) { return get_held_hosts().contains(host); });
+  std::erase_if(replicas, std::bind_front(&HostDirectory::is_held, this));
   const std::size_t expected_count = replicas.empty() ? replica_count : replica_count - held_count;
   if (replicas.size() < expected_count) {
     for (const HostId& host : rank_storage_hosts(key, replica_count)) {
@@ -365,6 +368,16 @@ std::vector<HostId> HostDirectory::find_replica_hosts(const SegmentShard& shard)
     }
   }
   return replicas;
+}
+
+std::optional<HostId> HostDirectory::find_substitute_replica(const SegmentShard& shard) const {
+  if (get_held_hosts().empty()) {
+    return std::nullopt;
+  }
+  const std::vector<HostId> replicas = find_replica_hosts(shard);
+  std::vector<HostId> hosts = rank_storage_hosts(shard.get_rendezvous_key(), replica_count);
+  std::erase(hosts, replicas.front());
+  return replicas.size() == replica_count || hosts.empty() ? std::nullopt : std::optional(hosts.front());
 }
 
 std::vector<HostId> HostDirectory::find_remote_replica_hosts(const SegmentShard& shard) const {
@@ -414,8 +427,7 @@ void HostDirectory::update_placements(const std::set<HostId>& changed_hosts) {
   HostPlacement::Changes active_changes;
   HostPlacement::Changes draining_changes;
   for (const HostId& id : changed_hosts) {
-    const HostInfo* const held = is_held(id) ? &get_held_hosts().at(id).info : nullptr;
-    const HostInfo* const host = hosts_.contains(id) ? &hosts_.at(id) : held;
+    const HostInfo* const host = hosts_.contains(id) ? &hosts_.at(id) : outages_.find_ranked_host(id);
     const bool is_draining = host != nullptr && host->is_draining;
     active_changes[id] = is_draining ? nullptr : host;
     draining_changes[id] = is_draining ? host : nullptr;

@@ -123,7 +123,7 @@ class HostDirectory : public Membership {
   std::vector<HostId> sort_storage_hosts(std::string_view key, std::vector<HostId> hosts) const {
     return active_hosts_.sort_hosts(key, std::move(hosts));
   }
-  /// Like rank_storage_hosts(), with the hosts that SiteOutages holds, which are not registered.
+  /// Like rank_storage_hosts(), with the hosts that SiteOutages holds or still ranks, which are not registered.
   std::vector<HostId> rank_with_held_hosts(std::string_view key, std::size_t count) const {
     return active_hosts_.rank_storage_hosts(key, count);
   }
@@ -136,6 +136,8 @@ class HostDirectory : public Membership {
   /// Passes over the hosts that fail their self-check, while there are others. It leaves out a held replica host
   /// without replacing it, unless both are held.
   std::vector<HostId> find_replica_hosts(const SegmentShard& shard) const;
+  /// Returns the host that takes the second copy of new segments while one of the shard's replica hosts is held.
+  std::optional<HostId> find_substitute_replica(const SegmentShard& shard) const;
   std::vector<HostId> find_remote_replica_hosts(const SegmentShard& shard) const;
   bool is_replica_host(const SegmentShard& shard) const;
   /// Returns the host through which this host's site gets the shard's segments from other sites, and which then keeps
@@ -176,7 +178,8 @@ class HostDirectory : public Membership {
  private:
   /// Like rank_hosts(), but with unreachable hosts.
   std::vector<HostId> rank_registered_hosts(std::string_view key, std::size_t count) const;
-  bool is_held(const HostId& host) const { return get_held_hosts().contains(host); }
+  /// It includes the forgotten hosts that still have their rank.
+  bool is_held(const HostId& host) const { return outages_.find_ranked_host(host) != nullptr; }
   bool is_usable(const HostInfo& host) const;
   /// These two keep what derives from `hosts_` current, except for the placements.
   void store_host(const HostInfo& host);

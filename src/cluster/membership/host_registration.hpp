@@ -19,6 +19,8 @@ class HostRegistration {
   Task<> revoke();
 
   bool is_connected() const { return connected_since_.has_value(); }
+  /// Returns whether etcd has the host's current state.
+  bool is_written() const { return is_written_; }
   /// Returns why the latest attempt failed, or else why etcd refuses writes, or else an empty string.
   const std::string& get_failure() const { return failure_.empty() ? write_alarm_ : failure_; }
   /// Returns whether etcd has been working for a whole lease, so that every live host has had time to register.

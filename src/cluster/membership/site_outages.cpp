@@ -14,6 +14,25 @@ void SiteOutages::hold_host(HeldHost host) {
   }
 }
 
+void SiteOutages::release_host(const HostId& host) {
+  held_hosts_.erase(host);
+  forgotten_hosts_.erase(host);
+}
+
+void SiteOutages::forget_host(const HostId& host) {
+  if (const auto entry = held_hosts_.extract(host)) {
+    forgotten_hosts_[host] = entry.mapped().info;
+  }
+}
+
+const HostInfo* SiteOutages::find_ranked_host(const HostId& host) const {
+  if (const auto held = held_hosts_.find(host); held != held_hosts_.end()) {
+    return &held->second.info;
+  }
+  const auto forgotten = forgotten_hosts_.find(host);
+  return forgotten == forgotten_hosts_.end() ? nullptr : &forgotten->second;
+}
+
 bool SiteOutages::confirm_loss(const HostId& host, TimePoint now) {
   const auto found = held_hosts_.find(host);
   if (found == held_hosts_.end() || std::exchange(found->second.is_lost, true)) {
@@ -45,6 +64,11 @@ std::vector<HostId> SiteOutages::update_sites(const HostSummary& registered_host
       host.release_time = std::min(host.release_time, now + return_timeout);
     } else if (host.is_lost && !std::exchange(host.is_in_outage, true)) {
       host.release_time = std::max(host.release_time, now + repair_delay_);
+    }
+  }
+  for (const auto& [id, host] : std::map(forgotten_hosts_)) {
+    if (!silent_sites.contains(host.site)) {
+      release_host(released_hosts.emplace_back(id));
     }
   }
   if (std::exchange(silent_sites_, silent_sites) != silent_sites) {

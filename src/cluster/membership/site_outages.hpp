@@ -34,7 +34,12 @@ class SiteOutages {
   /// Sets HeldHost::is_lost for a host that was lost while this one was down, and so perhaps with it. It is then held
   /// for at least `return_timeout`. Returns false if that changes nothing.
   bool confirm_loss(const HostId& host, TimePoint now);
-  void release_host(const HostId& host) { held_hosts_.erase(host); }
+  void release_host(const HostId& host);
+  /// Ends the wait for a held host. It keeps its rank while its site is silent, because the held host that would
+  /// otherwise take the rank has never had its data.
+  void forget_host(const HostId& host);
+  /// Returns null unless `host` is held, or forgotten and still has its rank.
+  const HostInfo* find_ranked_host(const HostId& host) const;
   /// Classifies the sites. Releases the hosts that are due, and returns them.
   std::vector<HostId> update_sites(const HostSummary& registered_hosts, TimePoint now);
 
@@ -47,6 +52,7 @@ class SiteOutages {
  private:
   Duration repair_delay_;
   std::map<HostId, HeldHost> held_hosts_;
+  std::map<HostId, HostInfo> forgotten_hosts_;
   std::set<std::string> silent_sites_;
 };
 

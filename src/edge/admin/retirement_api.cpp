@@ -1,6 +1,6 @@
 #include "edge/admin/retirement_api.hpp"
 
-#include "core/log.hpp"
+#include "library/handover.hpp"
 
 namespace playhead {
 namespace {
@@ -10,18 +10,18 @@ constexpr RpcMethod<NoMessage, Json> retire_method{"edge.retire_host"};
 constexpr Duration retire_timeout = 25s;
 /// Longer than the interval of a player's heartbeats, and than a keyframe interval.
 constexpr Duration viewer_silence_timeout = 15s;
+/// By DataKind.
+constexpr std::array count_names{"uncopied_film_count",    "uncopied_trash_count",   "uncopied_torrent_count",
+                                 "uncopied_poster_count",  "uncopied_segment_count", "uncopied_member_shard_count",
+                                 "unpublished_entry_count"};
+static_assert(count_names.size() == data_kind_count);
 
 }  // namespace
 
-RetirementApi::RetirementApi(Rpc& rpc, Membership& membership, SegmentService& segments, Library& library,
-                             MemberStore& members, std::function<Task<>()> begin_drain,
-                             std::function<Json()> describe_roles)
+RetirementApi::RetirementApi(Rpc& rpc, Membership& membership, Handover* handover, std::function<Json()> describe_roles)
     : rpc_(rpc),
       membership_(membership),
-      segments_(segments),
-      library_(library),
-      members_(members),
-      begin_drain_(std::move(begin_drain)),
+      handover_(handover),
       describe_roles_(std::move(describe_roles)),
       recent_viewers_(rpc.get_loop(), viewer_silence_timeout) {
   rpc.register_method(retire_method,
@@ -50,24 +50,13 @@ Task<HttpResponse> RetirementApi::track_and_handle(AccessControl::Handler handle
 }
 
 Task<Json> RetirementApi::retire_local_host() {
-  const HostId& local_host = rpc_.get_local_host();
-  const auto is_successor = [&](const HostInfo& host) { return host.id != local_host && !host.is_draining; };
-  if (membership_.rank_eligible_hosts(local_host.value, 1, is_successor).empty()) {
-    throw Error(
-        ErrorCode::conflict,
-        fmt::format("host {} cannot retire: no other reachable host can take its viewers and copies", local_host));
-  }
-  if (!drain_begun_) {
-    log_info("retirement_begun");
-    drain_begun_ = start_task(rpc_.get_loop(), begin_drain_());
-  }
-  co_await drain_begun_->get();
+  co_await handover_->begin_retirement();
   // The roles come first, because each can still add to this host's stored data.
   const Json roles = describe_roles_();
   Json progress = {{"owned_film_count", roles.at("films").size()}, {"run_count", roles.at("load").at("run_count")}};
-  progress["uncopied_film_count"] = co_await library_.count_films_awaiting_copies();
-  progress["uncopied_segment_count"] = co_await segments_.count_segments_awaiting_copies();
-  progress["uncopied_member_shard_count"] = co_await members_.count_shards_awaiting_copies();
+  for (const auto& [kind, count] : co_await handover_->count_uncopied_data()) {
+    progress[count_names.at(static_cast<std::size_t>(kind))] = count;
+  }
   progress["viewer_count"] = count_dependent_viewers();
   progress["is_complete"] = std::ranges::all_of(progress, [](const Json& count) { return count == 0; });
   co_return progress;

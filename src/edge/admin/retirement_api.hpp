@@ -2,22 +2,19 @@
 
 #include "cluster/membership.hpp"
 #include "core/expiring_set.hpp"
-#include "core/future.hpp"
 #include "edge/router.hpp"
-#include "library/library.hpp"
-#include "members/member_store.hpp"
 #include "net/rpc/rpc.hpp"
-#include "replication/segment_service.hpp"
 
 namespace playhead {
+
+class Handover;
 
 /// Drains a host without stopping it, and reports what would be lost or interrupted if it were switched off now. The
 /// other roles move their work and copies away from any draining host. A restart ends the retirement.
 class RetirementApi {
  public:
-  /// `begin_drain` announces that this host is draining. For `describe_roles`, see StatusApi.
-  RetirementApi(Rpc& rpc, Membership& membership, SegmentService& segments, Library& library, MemberStore& members,
-                std::function<Task<>()> begin_drain, std::function<Json()> describe_roles);
+  /// `handover` is null in tests without a library. For `describe_roles`, see StatusApi.
+  RetirementApi(Rpc& rpc, Membership& membership, Handover* handover, std::function<Json()> describe_roles);
 
   /// Starts the retirement of the path's host unless that has begun, and returns its progress.
   Task<HttpResponse> retire_host(const ApiRequest& request) const;
@@ -30,12 +27,8 @@ class RetirementApi {
 
   Rpc& rpc_;
   Membership& membership_;
-  SegmentService& segments_;
-  Library& library_;
-  MemberStore& members_;
-  std::function<Task<>()> begin_drain_;
+  Handover* handover_;
   std::function<Json()> describe_roles_;
-  std::optional<Future<>> drain_begun_;
   ExpiringSet<ViewerKey> recent_viewers_;
   /// Has an entry for each body that is being streamed.
   std::shared_ptr<std::multiset<ViewerKey>> streaming_viewers_ = std::make_shared<std::multiset<ViewerKey>>();

@@ -14,7 +14,7 @@ Task<HttpResponse> list_removed_films(FilmApiContext& context, const ApiRequest&
   co_await request.wait_until_current();
   PageSelector page(request, default_page_size, max_page_size);
   std::vector<RemovedFilm> films;
-  for (RemovedFilm& film : context.library.list_removed_films()) {
+  for (RemovedFilm& film : co_await context.library.list_removed_films()) {
     if (request.claims.film.value_or(film.film_id) == film.film_id && page.select_item(film.title)) {
       films.push_back(std::move(film));
     }

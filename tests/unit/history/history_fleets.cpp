@@ -28,6 +28,9 @@ Task<std::shared_ptr<const MediaIndex>> load_media_index(FilmId /*film*/, Profil
   co_return std::make_shared<const MediaIndex>(get_media_index());
 }
 
+/// These fleets have no members.
+Task<std::int64_t> count_member_shards() { co_return 0; }
+
 }  // namespace
 
 void ObservedDisk::count_operation() {
@@ -64,7 +67,9 @@ HistoryFleets::Host::Host(HistoryFleets& history_fleets, int machine)
       cluster(loop, *rpc, storage,
               {.id = get_host_id(machine), .profile = profile, .fleet_version = current_fleet_version},
               fleets.get_data_directory(machine),
-              {.fleet_id = fleet.configured_id, .trash_retention = history_trash_retention},
+              {.etcd = {.endpoints = fleet.etcd_endpoints},
+               .fleet_id = fleet.configured_id,
+               .trash_retention = history_trash_retention},
               fleets.uses_etcd ? fleet.etcd.connect_client(loop) : nullptr),
       manager({{loop,
                 *rpc,
@@ -80,7 +85,9 @@ HistoryFleets::Host::Host(HistoryFleets& history_fleets, int machine)
                load_media_index,
                20'000'000,
                StateFiles(disk, fleets.get_data_directory(machine)),
-               history_trash_retention}) {
+               history_trash_retention}),
+      handover(*rpc, cluster, manager.get_copy_handover(), manager.get_posters(), count_member_shards,
+               fleets.get_data_directory(machine)) {
   loop.spawn(start());
 }
 

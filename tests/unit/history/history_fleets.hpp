@@ -2,6 +2,7 @@
 
 #include "fleet/cluster.hpp"
 #include "history_films.hpp"
+#include "library/handover.hpp"
 #include "migration/legacy_catalogue.hpp"
 #include "seeded_system.hpp"
 #include "source/fleet_source_manager.hpp"
@@ -47,6 +48,8 @@ class HistoryFleets {
     FakeEtcd etcd;
     /// `cluster.fleet_id`.
     std::string configured_id;
+    /// Only their difference between the fleets matters.
+    std::vector<std::string> etcd_endpoints;
   };
 
   struct Host {
@@ -70,6 +73,7 @@ class HistoryFleets {
     Catalogue& catalogue = cluster.get_catalogue();
     HistorySwarm swarm{loop, fleets.swarms};
     FleetSourceManager manager;
+    Handover handover;
     Subscription subscription = catalogue.subscribe([this](const FilmId& film) { fleets.after_change(*this, film); });
     std::set<FilmId> indexed_films;
     bool is_started = false;

@@ -110,6 +110,7 @@ void HistoryOracle::record_confirmed_removal(Host& host, const Withdrawal& withd
 void HistoryOracle::record_transfer(int fleet_index) { transfer_times_.at(fleet_index) = fleets_.time.now(); }
 
 void HistoryOracle::record_etcd_loss(int fleet_index) {
+  etcd_loss_times_.at(fleet_index) = fleets_.time.now();
   for (Withdrawal* withdrawal : running_withdrawals_) {
     withdrawal->is_etcd_lost = withdrawal->is_etcd_lost || withdrawal->fleet_index == fleet_index;
   }
@@ -248,7 +249,7 @@ std::string HistoryOracle::find_authority(int machine, const FilmId& film, const
   return reason;
 }
 
-bool HistoryOracle::transfer_debts(int machine, const CopyKey& copy) {
+std::int64_t HistoryOracle::transfer_debts(int machine, const CopyKey& copy) {
   const Debts& debts = debts_[machine][copy];
   const auto tokens = std::views::keys(debts);
   std::int64_t receiver_count = 0;
@@ -261,8 +262,66 @@ bool HistoryOracle::transfer_debts(int machine, const CopyKey& copy) {
       ++receiver_count;
     }
   }
-  return receiver_count >= 2 ||
-         fleets_.time.now() < departure_times_.at(fleets_.fleet_indexes[machine]) + verification_lifetime;
+  return receiver_count;
+}
+
+bool HistoryOracle::is_pinned_in_etcd(int machine, const CopyKey& copy) const {
+  const Host& host = fleets_.hosts.at(machine);
+  const std::string stored = host.fleet.etcd.get_value(catalogue_topic.get_key(copy.film.value));
+  const FilmEntry entry = stored.empty() ? FilmEntry() : Json::parse(stored).get<FilmEntry>();
+  const auto is_owed = [&](const PinId& pin) {
+    const std::string token = pin.value.substr(pin.value.find('/') + 1);
+    return origins_.contains(token) && origins_.at(token).pin == pin &&
+           origins_.at(token).time > etcd_loss_times_.at(host.fleet_index) &&
+           origins_.at(token).time < fleets_.time.now() - 1s && !may_be_withdrawn(copy.film, token, {{0, 1}});
+  };
+  const CopyPins pins = list_copy_pins(copy, entry);
+  return pins.status == PinStatus::live && std::ranges::any_of(pins.pins, is_owed);
+}
+
+std::string HistoryOracle::find_copy_authority(int machine, const CopyKey& copy) {
+  Debts& debts = debts_[machine][copy];
+  for (const std::string& token : list_synced_tokens(SourceFiles(fleets_.get_data_directory(machine)), copy)) {
+    debts.try_emplace(token, std::set{0, 1});
+  }
+  std::set<std::string> reasons;
+  for (const auto& [token, debt] : debts) {
+    reasons.insert(find_authority(machine, copy.film, token, debt));
+  }
+  return reasons.contains("") ? "" : *reasons.rbegin();
+}
+
+void HistoryOracle::check_retirement(int machine) {
+  for (auto& [copy, debts] : debts_[machine]) {
+    if (!debts.empty() && has_copy(machine, copy, {}) && find_copy_authority(machine, copy).empty()) {
+      ++counts["retired_copies"];
+      if (transfer_debts(machine, copy) == 0) {
+        violations.push_back(fmt::format("machine {} has retired with the only copy of film {}", machine, copy.film));
+      }
+    }
+  }
+  const Host& host = fleets_.hosts.at(machine);
+  std::vector<fs::path> paths;
+  for (const auto& [film, record] : host.catalogue.get_films()) {
+    paths.push_back(fs::path("posters") / fmt::format("{}+{}", film, record->poster_digest));
+    for (const std::string& digest :
+         host.catalogue.find_entry(film)->find_current_addition()->list_current_torrents()) {
+      paths.push_back(fs::path("torrents") / digest);
+    }
+  }
+  for (const fs::path& path : paths) {
+    const auto has_file = [&](auto& entry) {
+      return entry.second.fleet_index == host.fleet_index &&
+             !entry.second.cluster.get_membership().get_local_host().is_draining &&
+             fs::exists(fleets_.get_data_directory(entry.first) / path);
+    };
+    if (fs::exists(fleets_.get_data_directory(machine) / path)) {
+      ++counts["retired_" + path.begin()->string()];
+      if (std::ranges::none_of(fleets_.hosts, has_file)) {
+        violations.push_back(fmt::format("machine {} has retired with the only {}", machine, path.string()));
+      }
+    }
+  }
 }
 
 void HistoryOracle::check_manifest_replacement(const fs::path& path) {
@@ -295,16 +354,11 @@ void HistoryOracle::check_removal(int machine, const fs::path& path) {
     if (debts.empty() || std::ranges::none_of(list_files(copy), is_destroyed)) {
       continue;
     }
-    for (const std::string& token : list_synced_tokens(files, copy)) {
-      debts.try_emplace(token, std::set{0, 1});
-    }
-    std::set<std::string> reasons;
-    for (const auto& [token, debt] : debts) {
-      reasons.insert(find_authority(machine, copy.film, token, debt));
-    }
-    if (!reasons.contains("")) {
-      ++counts["unlinks_" + *reasons.rbegin()];
-    } else if (transfer_debts(machine, copy)) {
+    const std::string reason = find_copy_authority(machine, copy);
+    if (reason == "purged" || (!reason.empty() && !is_pinned_in_etcd(machine, copy))) {
+      ++counts["unlinks_" + reason];
+    } else if (transfer_debts(machine, copy) >= 2 ||
+               fleets_.time.now() < departure_times_.at(fleets_.fleet_indexes[machine]) + verification_lifetime) {
       ++counts["unlinks_moved"];
     } else {
       violations.push_back(fmt::format("machine {} deletes {} although it owes a pin", machine, path.string()));

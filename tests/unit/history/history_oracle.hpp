@@ -48,6 +48,8 @@ class HistoryOracle {
   /// Asks the owners for the films' states, and checks each claim that one is kept.
   void observe_states();
   void check_removal(int machine, const std::filesystem::path& path);
+  /// Call it when the retirement of `machine` has ended, before its disk is deleted.
+  void check_retirement(int machine);
   void check_bytes(const FilmId& film, const SourceChoice& source, const Bytes& bytes);
   /// Returns why a fleet that has no fault is not in its final state yet, or an empty string.
   std::string describe_divergence(int fleet_index);
@@ -92,7 +94,12 @@ class HistoryOracle {
   bool may_be_withdrawn(const FilmId& film, const std::string& token, const Debt& debt) const;
   /// Returns whether another disk of its fleet has `removal`, which then names that machine.
   bool transfer_removal(ConfirmedRemoval& removal) const;
-  bool transfer_debts(int machine, const CopyKey& copy);
+  /// Returns the number of other disks that have the copy with its pins, and now owe them.
+  std::int64_t transfer_debts(int machine, const CopyKey& copy);
+  /// Returns whether etcd has a pin of `copy` that nobody has withdrawn, and that its holder has had time to read.
+  bool is_pinned_in_etcd(int machine, const CopyKey& copy) const;
+  /// Like find_authority(), for all pins of a copy.
+  std::string find_copy_authority(int machine, const CopyKey& copy);
   std::string describe_film_divergence(int fleet_index, const FilmId& film);
   std::string describe_copy_divergence(int machine, const CopyKey& copy, const Debts& debts);
 
@@ -106,6 +113,7 @@ class HistoryOracle {
   /// By fleet, when state of the other fleet last arrived, and when one of its disks was last replaced or moved away.
   std::array<TimePoint, 2> transfer_times_{};
   std::array<TimePoint, 2> departure_times_{};
+  std::array<TimePoint, 2> etcd_loss_times_{};
   TimePoint disk_change_time_;
 };
 

@@ -18,13 +18,18 @@ constexpr Duration convergence_timeout = 10min;
 
 class History : public HistoryFleets {
  public:
-  explicit History(std::uint64_t seed) : HistoryFleets(seed) {
+  /// Without `has_retirements`, a seed draws only the catalogue's own actions.
+  explicit History(std::uint64_t seed, bool has_retirements = true)
+      : HistoryFleets(seed), has_retirements_(has_retirements) {
     before_removal = std::bind_front(&HistoryOracle::check_removal, &oracle);
     after_read = std::bind_front(&HistoryOracle::check_bytes, &oracle);
     after_change = std::bind_front(&HistoryOracle::observe_entry, &oracle);
     fleet_indexes = pick(std::vector<std::vector<int>>{{0}, {0, 1}, {0, 0}, {0, 0, 1}, {0, 0, 0}, {0, 0, 0, 1}});
     for (int index = 0; index < 2; ++index) {
       fleets.at(index)->configured_id = draw(3) > 0 ? fmt::format("fleet-{}", index) : "";
+      if (has_retirements && draw(2) == 0) {
+        fleets.at(index)->etcd_endpoints = {fmt::format("http://127.0.0.{}:2379", index + 1)};
+      }
     }
     if (draw(3) == 0) {
       // Each library holds one or two films of the three.
@@ -148,10 +153,9 @@ class History : public HistoryFleets {
     });
   }
 
-  void undelete_film() {
-    run_command("undelete", pick_film(),
-                [](Host& host, const FilmId& film) { return host.catalogue.undelete_film(film, std::nullopt); });
-  }
+  static Task<> undelete_at(Host& host, const FilmId& film) { return host.catalogue.undelete_film(film, std::nullopt); }
+
+  void undelete_film() { run_command("undelete", pick_film(), undelete_at); }
 
   /// As the edge does, it uses the bytes only if the host's record has named one source throughout.
   Task<> read_stored(Host& host, FilmId film) {
@@ -373,6 +377,82 @@ class History : public HistoryFleets {
     }
   }
 
+  /// The film's holders are cut off together, and stay so beyond the retention period.
+  void undelete_in_partition() {
+    const FilmId film = favourite_film_;
+    run_command("remove", film, std::bind_front(&History::withdraw_film, this, true, RemovalOptions()));
+    time.advance(2s);
+    record_action("isolate_holders", film.value);
+    const auto is_holder = [&film](Host& host) { return !host.storage.get_source_store().get_copies(film).empty(); };
+    for (auto& [machine, host] : hosts) {
+      host.fleet.etcd.set_cut_off(host.loop, is_holder(host));
+      for (auto& [other_machine, other] : hosts) {
+        host.fleet.network.set_link_blocked(get_host_id(machine), get_host_id(other_machine),
+                                            is_holder(host) != is_holder(other));
+      }
+    }
+    time.advance(15s);
+    for (Host& host : std::views::values(hosts)) {
+      if (host.is_started && !is_holder(host)) {
+        host.loop.spawn(ignore_failure(undelete_at, host, film));
+      }
+    }
+    time.advance(history_trash_retention);
+  }
+
+  static Task<> save_poster(std::string image, Host& host, FilmId film) {
+    co_await host.manager.get_posters().save_poster(film, Bytes(image));
+    const auto set_digest = [&image](FilmRecord& record) {
+      record.poster_digest = compute_poster_digest(image);
+      return true;
+    };
+    co_await host.catalogue.modify_film(film, set_digest, {});
+  }
+
+  void replace_poster() { run_command("poster", pick_film(), std::bind_front(save_poster, std::to_string(draw(100)))); }
+
+  static Task<> wait_for_handover(Host& host) {
+    co_await host.handover.begin_retirement();
+    while (std::ranges::max(std::views::values(co_await host.handover.count_uncopied_data())) > 0) {
+      co_await host.loop.sleep_for(1s);
+    }
+  }
+
+  /// Each host loses its disk as soon as its retirement has ended. All of them start again afterwards.
+  void retire_hosts() {
+    replace_poster();
+    time.advance(draw(2) * 1s);
+    std::map<int, Future<>> retirements;
+    for (auto& [machine, host] : hosts) {
+      if (host.is_started && draw(2) == 0) {
+        record_action("retire", std::to_string(machine));
+        retirements.emplace(machine, start_task(host.loop, wait_for_handover(host)));
+      }
+    }
+    const auto is_ready = [](const auto& entry) { return entry.second.is_ready(); };
+    std::vector<int> machines;
+    while (!retirements.empty() &&
+           time.advance_until([&] { return std::ranges::any_of(retirements, is_ready); }, 30s)) {
+      const auto entry = retirements.extract(std::ranges::find_if(retirements, is_ready));
+      try {
+        entry.mapped().get_result();
+      } catch (const std::runtime_error&) {
+        continue;
+      }
+      record_action("retired", std::to_string(machines.emplace_back(entry.key())));
+      oracle.check_retirement(entry.key());
+      kill_host(entry.key());
+      fs::remove_all(get_data_directory(entry.key()));
+      oracle.record_disk_replacement(entry.key(), false);
+    }
+    std::ranges::copy(std::views::keys(retirements), std::back_inserter(machines));
+    retirements.clear();
+    for (const int machine : machines) {
+      kill_host(machine);
+      start_host(machine);
+    }
+  }
+
   void heal_partitions() {
     record_action("heal");
     for (const std::unique_ptr<Fleet>& fleet : fleets) {
@@ -428,12 +508,18 @@ class History : public HistoryFleets {
           &History::partition_fleet, &History::heal_partitions, &History::shift_clock}) {
       actions.insert(actions.end(), pick(std::array{0, 0, 0, 1, 1, 3}), action);
     }
+    if (has_retirements_) {
+      for (const Action action : {&History::retire_hosts, &History::replace_poster, &History::undelete_in_partition}) {
+        actions.insert(actions.end(), pick(std::array{0, 0, 1, 3}), action);
+      }
+    }
     return actions;
   }
 
   /// Most commands of a history concern one film.
   FilmId pick_film() { return draw(3) > 0 ? favourite_film_ : pick(get_history_films()); }
 
+  bool has_retirements_;
   FilmId favourite_film_ = pick(get_history_films());
   TimePoint start_time_ = time.now();
   EventLoop& timer_loop_ = time.add_loop();
@@ -452,7 +538,7 @@ std::int64_t read_setting(const char* name, std::int64_t default_value) {
 TEST(MovedDiskHistoryTest, AnotherFleetsPurgeDestroysNoCopy) {
   set_log_level("off");
   for (const std::int64_t seed : {424'666, 429'209}) {
-    History history(seed);
+    History history(seed, false);
     history.run();
     EXPECT_THAT(history.oracle.violations, testing::IsEmpty()) << "seed " << seed;
   }
@@ -481,7 +567,7 @@ TEST_P(HistoryTest, OnlyAnOperatorDestroysAKeptFilmAndTheFleetConverges) {
   }
   fmt::print("{}\n", dump_json(counts));
   for (const auto* name : {"kept_reports", "compared_reads", "final_reads", "unlinks_expired", "unlinks_purged",
-                           "manifest_replacements"}) {
+                           "manifest_replacements", "retired_copies", "retired_torrents", "retired_posters"}) {
     EXPECT_GE(counts[name], counts["histories"] / 50) << name;
   }
 }

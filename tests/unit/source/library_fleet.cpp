@@ -58,6 +58,12 @@ void SharedCatalogue::erase_film(const FilmId& film, PinStatus status) {
   change_entry(film, [status](FilmEntry& entry, const CommandId& command) { apply_removal(entry, status, command); });
 }
 
+std::vector<FilmId> SharedCatalogue::list_removed_films() const {
+  std::vector<FilmId> films;
+  std::ranges::set_difference(std::views::keys(entries_), std::views::keys(films_), std::back_inserter(films));
+  return films;
+}
+
 void SharedCatalogue::require_availability() const {
   if (is_unavailable) {
     throw Error(ErrorCode::catalogue_unavailable, "is_unavailable is set");
@@ -65,7 +71,7 @@ void SharedCatalogue::require_availability() const {
 }
 
 Task<std::shared_ptr<const FilmRecord>> SharedCatalogue::fetch_film(FilmId film) {
-  if (!find_film(film)) {
+  if (!find_film(film) && !has_stale_peer) {
     require_availability();
   }
   co_return find_film(film);
@@ -169,6 +175,21 @@ void LibraryFleet::restart_host(int number, const std::function<void()>& change_
   }
   time.advance(1s);
   start_host(number);
+}
+
+void LibraryFleet::drain_host(int number, bool is_retiring) {
+  HostDirectory& directory = get_host(number).hosts;
+  is_retiring ? directory.mark_retiring() : directory.mark_draining();
+  ++last_incarnation_;
+  for (Host& host : std::views::values(hosts)) {
+    host.hosts.update_hosts({{directory.get_local_host(), last_incarnation_}}, {});
+  }
+}
+
+std::pair<std::int64_t, std::int64_t> LibraryFleet::count_uncopied(int number) {
+  Host& host = get_host(number);
+  const std::int64_t film_count = time.run_task(host.loop, host.manager.get_copy_handover().hand_over_films());
+  return {film_count, time.run_task(host.loop, host.manager.get_copy_handover().hand_over_trash())};
 }
 
 void LibraryFleet::set_isolated(int number, bool is_isolated) {

@@ -48,7 +48,7 @@ class SharedCatalogue final : public Catalogue {
   Task<> undelete_film(FilmId /*film*/, std::optional<TorrentDescription> /*torrent*/) override {
     throw std::logic_error("unexpected call");
   }
-  std::vector<FilmId> list_removed_films() const override { return {}; }
+  std::vector<FilmId> list_removed_films() const override;
   void merge_entry(const FilmId& /*film*/, const FilmEntry& /*entry*/) override {}
   Task<bool> restore_film(FilmId /*film*/, const FilmEntry& /*entry*/,
                           std::optional<TorrentDescription> /*torrent*/) override {
@@ -57,6 +57,8 @@ class SharedCatalogue final : public Catalogue {
 
   /// While it is set, the calls that would read etcd throw ErrorCode::catalogue_unavailable.
   bool is_unavailable = false;
+  /// fetch_film() then succeeds nevertheless.
+  bool has_stale_peer = false;
 
  private:
   void require_availability() const;
@@ -137,6 +139,10 @@ class LibraryFleet {
   void kill_host(int number);
   /// Restarts a host within its lease, and calls `change_disk` while it is down.
   void restart_host(int number, const std::function<void()>& change_disk = {});
+  /// Makes a host drain, or retire, in the views of all hosts.
+  void drain_host(int number, bool is_retiring);
+  /// Returns the number of pinned copies and of those in the trash that a retiring host has yet to hand over.
+  std::pair<std::int64_t, std::int64_t> count_uncopied(int number);
   void set_isolated(int number, bool is_isolated);
 
   /// Makes a torrent with a film's file of `size` bytes, and a subtitle file for each of `sidecar_sizes`.

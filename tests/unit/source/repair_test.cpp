@@ -296,29 +296,6 @@ TEST_F(RepairTest, SummaryCountsNoCopyOnADrainingHost) {
   EXPECT_EQ(owner.manager.get_library().summarize_owned_films().film_counts.at("degraded"), 1);
 }
 
-TEST_F(RepairTest, DrainingHostAwaitsCopiesOfItsFilmsButNotOfItsTrash) {
-  repair_bytes_per_second = 200'000;
-  start_hosts(2);
-  const std::vector<FilmId> films = keep_films(3);
-  set_keep(films.back(), false);
-  Host& draining = get_host(0);
-  draining.hosts.mark_draining();
-  get_host(1).hosts.update_hosts({{draining.hosts.get_local_host(), 100}}, {});
-  start_host(2);
-  const auto count_films = [&] {
-    return time.run_task(draining.loop, draining.manager.get_library().count_films_awaiting_copies());
-  };
-
-  EXPECT_EQ(count_films(), 2);
-  for (int step = 0; step < 60 && count_films() > 0; ++step) {
-    time.advance(1s);
-  }
-  EXPECT_EQ(count_films(), 0);
-  hosts.erase(0);
-  EXPECT_THAT(count_copies(films[0]), Pair(2, 2));
-  EXPECT_THAT(count_copies(films[1]), Pair(2, 2));
-}
-
 TEST_F(RepairTest, SummaryListsAFilmThatDoesNotFitBesideManyDegradedOnes) {
   quota_bytes = 50'000'000;
   start_hosts(2);

@@ -170,6 +170,56 @@ TEST_F(SiteLibraryTest, APartlyFetchedFilmIsNotCopiedEitherWhileAHostIsSilent) {
   EXPECT_EQ(find_copies(first_chunk).size(), 3);
 }
 
+TEST_F(SiteLibraryTest, TheCopiesOfASingleHostThatIsCutOffButRegisteredAreReplaced) {
+  site_count = 3;
+  keep_films();
+  const int isolated = find_copies(list_chunk_keys(films.front()).at(0)).at(0);
+  set_isolated(isolated, true);
+  time.advance(5min);
+  hosts.erase(isolated);
+  expect_a_copy_in_each_site();
+}
+
+TEST_F(SiteLibraryTest, OnlyTheCopiesOfAForgottenHostOfASilentSiteAreReplaced) {
+  site_count = 3;
+  keep_films();
+  std::map<FilmId, int> silent_holders;
+  for (const FilmId& film : films) {
+    const std::vector<int> holders = find_copies(list_chunk_keys(film).at(0));
+    silent_holders[film] = *std::ranges::find(holders, 2, [](int number) { return number % 3; });
+  }
+  std::erase_if(hosts, [](const auto& entry) { return entry.first % 3 == 2; });
+  for (Host& host : std::views::values(hosts)) {
+    host.hosts.update_hosts({}, {get_host_id(2), get_host_id(5), get_host_id(8), get_host_id(11)});
+  }
+  time.advance(1min);
+
+  const int forgotten = silent_holders.at(films.front());
+  for (Host& host : std::views::values(hosts)) {
+    host.hosts.forget_lost_host(get_host_id(forgotten));
+  }
+  time.advance(1min);
+
+  for (const auto& [film, holder] : silent_holders) {
+    EXPECT_EQ(list_sites(film).size(), holder == forgotten ? 3 : 2);
+  }
+}
+
+TEST_F(SiteLibraryTest, LabellingANearlyFullFleetSpreadsEveryFilm) {
+  // Each library has room for 7.5 films, and gets 6 on average.
+  quota_bytes = film_size * 75 / 7;
+  start_hosts(4);
+  while (films.size() < film_count) {
+    ASSERT_TRUE(wait_for_state(films.emplace_back(add_film(film_size)), SourceState::kept));
+  }
+  site_count = 2;
+  for (int number = 0; number < 4; ++number) {
+    restart_host(number);
+  }
+  time.advance(15min);
+  EXPECT_EQ(count_site_survivors(), film_count);
+}
+
 TEST_F(SiteLibraryTest, ASingleLostHostsCopiesAreReplacedInItsSite) {
   site_count = 3;
   keep_films();

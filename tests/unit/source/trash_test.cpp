@@ -89,35 +89,13 @@ TEST_F(TrashTest, RemovalOfAReleasedFilmRestartsTheRetentionPeriodAlsoOnAHostTha
   EXPECT_THAT(count_copies(film), Pair(0, 0));
 }
 
-TEST_F(TrashTest, DrainingHostIsNeededWhileItIsTheOnlyHolderOfAPinnedCopyOfAnUnlistedFilm) {
-  start_hosts(2);
-  const FilmId film = keep_film();
-  // The entry after a removal by the previous release.
-  catalogue.change_entry(film, [](FilmEntry& entry, const CommandId& command) {
-    entry.find_current_addition()->requests.begin()->second = {PinStatus::suspended, command.timestamp};
-  });
-  ASSERT_EQ(catalogue.find_film(film), nullptr);
-  get_host(0).hosts.mark_draining();
-  const auto count_films = [&] {
-    time.advance(2s);
-    return time.run_task(get_host(0).loop, get_host(0).manager.get_library().count_films_awaiting_copies());
-  };
-  EXPECT_EQ(count_films(), 0);
-
-  restart_host(1, [&] { fs::remove_all(get_data_directory(1) / "source-replicas"); });
-  EXPECT_EQ(count_films(), 1);
-
-  catalogue.erase_film(film);
-  EXPECT_EQ(count_films(), 0);
-}
-
 TEST_F(TrashTest, CopyExpiresOnlyAfterItsHolderHasRefreshedTheEntry) {
   trash_retention = 1min;
   start_hosts(1);
   const std::array films{keep_film(), keep_film()};
   remove_film(films[0]);
   set_keep(films[1], false);
-  catalogue.is_unavailable = true;
+  catalogue.is_unavailable = catalogue.has_stale_peer = true;
 
   time.advance(5min);
   EXPECT_THAT(count_copies(films[0]), Pair(1, 1));
@@ -159,6 +137,98 @@ TEST_F(TrashTest, OldestTrashGivesWayToANewFilmOnlyWhenItsBytesArrive) {
   EXPECT_THAT(count_copies(films[1]), Pair(0, 0));
   EXPECT_THAT(count_copies(films[0]), Pair(1, 1));
   EXPECT_THAT(count_copies(films[2]), Pair(1, 1));
+}
+
+TEST_F(TrashTest, TrashGivesWayOnlyAfterItsHolderHasRefreshedTheEntry) {
+  set_library_capacity(1);
+  start_hosts(1);
+  const FilmId removed = keep_film();
+  remove_film(removed);
+  catalogue.is_unavailable = catalogue.has_stale_peer = true;
+
+  const FilmId added = add_film(film_size);
+  time.advance(5min);
+  EXPECT_THAT(count_copies(removed), Pair(1, 1));
+  EXPECT_THAT(count_copies(added), Pair(0, 0));
+
+  catalogue.is_unavailable = false;
+  EXPECT_TRUE(wait_for_state(added, kept, 15min));
+  EXPECT_THAT(count_copies(removed), Pair(0, 0));
+}
+
+TEST_F(TrashTest, OldestTrashGivesWayAlsoAfterARestart) {
+  set_library_capacity(2);
+  start_hosts(1);
+  std::array films{keep_film(), keep_film()};
+  std::ranges::sort(films, std::greater());
+  for (const FilmId& film : films) {
+    remove_film(film);
+    time.advance(20s);
+  }
+  restart_host(0);
+  time.advance(1min);
+
+  keep_film();
+
+  EXPECT_THAT(count_copies(films[0]), Pair(0, 0));
+  EXPECT_THAT(count_copies(films[1]), Pair(1, 1));
+}
+
+TEST_F(TrashTest, RepairDoesNotTakeTheSpaceOfTheTrash) {
+  set_library_capacity(1);
+  start_hosts(2);
+  const FilmId removed = keep_film();
+  remove_film(removed);
+  start_hosts(4);
+  time.advance(1min);
+  const FilmId film = keep_film();
+
+  kill_host(3);
+  time.advance(5min);
+  EXPECT_THAT(count_copies(removed), Pair(2, 2));
+  EXPECT_EQ(get_state(film), degraded);
+
+  remove_film(removed, PinStatus::purged);
+  EXPECT_TRUE(wait_for_state(film, kept));
+}
+
+TEST_F(TrashTest, OldestTrashGivesWayToALoweredQuotaButNotToAnotherProgram) {
+  set_library_capacity(3);
+  start_hosts(1);
+  const std::array films{keep_film(), keep_film(), keep_film()};
+  remove_film(films[0]);
+  remove_film(films[1]);
+  time.advance(1s);
+  restart_host(0);
+  get_host(0).file_system_bytes = film_size;
+  time.advance(1min);
+  EXPECT_THAT(count_copies(films[0]), Pair(1, 1));
+
+  set_library_capacity(2);
+  restart_host(0);
+  time.advance(1min);
+  EXPECT_THAT(count_copies(films[0]), Pair(0, 0));
+  EXPECT_THAT(count_copies(films[1]), Pair(1, 1));
+}
+
+TEST_F(TrashTest, TrashIsListedWhileAnyHostHasItWhateverTheClockAndTheFleetsSize) {
+  start_hosts(2);
+  std::vector<FilmId> films(6);
+  std::ranges::generate(films, [this] { return keep_film(); });
+  // By the clock, the timestamps of SharedCatalogue have long expired.
+  std::ranges::for_each(films, [this](const FilmId& film) { remove_film(film); });
+  start_hosts(40);
+  Host& host = get_host(39);
+  const auto list_films = [&] {
+    Library& library = host.manager.get_library();
+    return time.run_task(host.loop,
+                         library.count_removed_copies(time.run_task(host.loop, library.list_removed_films())));
+  };
+
+  EXPECT_THAT(list_films(),
+              testing::AllOf(testing::SizeIs(6), testing::Each(testing::Field(&RemovedFilm::copy_count, 2))));
+  std::ranges::for_each(films, [this](const FilmId& film) { remove_film(film, PinStatus::purged); });
+  EXPECT_THAT(list_films(), testing::IsEmpty());
 }
 
 TEST_F(TrashTest, HostWithFreeSpaceIsPreferredToOneWithTrash) {

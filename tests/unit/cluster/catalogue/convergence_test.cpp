@@ -292,6 +292,45 @@ TEST_F(ConfiguredFleetIdTest, OldExportUndoesNoRemovalOfAStoppedHost) {
   EXPECT_THAT(list_films(1), IsEmpty());
 }
 
+struct DefaultFleetIdTest : CatalogueFixture {
+  DefaultFleetIdTest() {
+    cluster_options.etcd.endpoints = {"http://127.0.0.1:2379"};
+    start_with_film(2);
+    fleet_id = get_fleet_id(0);
+    stop_hosts();
+    etcd.erase_data();
+  }
+
+  std::string get_fleet_id(int number) { return get_host(number).cluster.find_fleet_id().value(); }
+
+  std::string fleet_id;
+};
+
+TEST_F(DefaultFleetIdTest, OutlastsTheLossOfEtcdsDataWhileAllHostsAreStopped) {
+  start_and_settle(0);
+  EXPECT_EQ(get_fleet_id(0), fleet_id);
+}
+
+TEST_F(DefaultFleetIdTest, ReplacesTheIdOfAHostWithAnEmptyDiskThatStartedFirst) {
+  start_and_settle(2);
+  start_and_settle(0);
+  EXPECT_EQ(get_fleet_id(0), fleet_id);
+  EXPECT_EQ(get_fleet_id(2), fleet_id);
+  EXPECT_THAT(list_films(2), testing::ElementsAre("film"));
+}
+
+TEST_F(DefaultFleetIdTest, IsNotGivenToAnotherEtcd) {
+  cluster_options.etcd.endpoints = {"http://127.0.0.1:12379"};
+  start_and_settle(0);
+  EXPECT_NE(get_fleet_id(0), fleet_id);
+}
+
+TEST_F(DefaultFleetIdTest, IsNotGivenByACopyOfTheDiskUnderAnotherAddress) {
+  ++port;
+  start_and_settle(0);
+  EXPECT_NE(get_fleet_id(0), fleet_id);
+}
+
 /// Host 0 is the fleet, and host 1 runs in a trial fleet.
 struct ForeignStateTest : CatalogueFixture {
   void start_trial_host() {

@@ -506,6 +506,27 @@ TEST_F(SegmentsTest, OfferedSegmentIsNotListedAfterItsProviderHasLostIt) {
   }
 }
 
+TEST_F(SegmentsTest, PausedHostAsksAgainBeforeItDeletesASurplusCopy) {
+  start_hosts(3);
+  const std::vector<int> replicas = find_replica_hosts(key);
+  const int provider = find_non_replicas(key)[0];
+  // The confirmations are in transit when the provider is paused.
+  network.set_added_delay([](const HostId&, const HostId&) { return 50ms; });
+  publish_segment(provider, key);
+  ASSERT_TRUE(time.advance_until([&] { return find_copies(key).size() == 3; }, 5s));
+  time.set_paused(get_host(provider).loop, true);
+  time.advance(100ms);
+  for (const int replica : replicas) {
+    run_task(replica, get_host(replica).storage.get_segment_store().remove_surplus_copy(key, [] { return true; }));
+  }
+  time.advance(3s);
+
+  time.set_paused(get_host(provider).loop, false);
+  time.advance(1min);
+
+  EXPECT_THAT(find_copies(key), testing::Not(testing::IsEmpty()));
+}
+
 TEST_F(SegmentsTest, ReplicasSpareARangeUntilItsProtectorIsGone) {
   store_options.quota_bytes = 3 * 1024;
   start_hosts(3);

@@ -150,6 +150,23 @@ TEST_F(SiteSegmentsTest, ASilentSiteLosesNoSegmentAndOnlyWhatIsNewIsCopiedWhenIt
   expect_copies_in_distinct_sites();
 }
 
+TEST_F(SiteSegmentsTest, NewSegmentsGetTwoCopiesWhileASiteIsSilent) {
+  start_hosts(host_count);
+  kill_site(2);
+  time.advance(1min);
+  publish_segments(60);
+  time.advance(1min);
+  for (const SegmentKey& key : keys) {
+    EXPECT_GE(find_copies(key).size(), 2) << key.index.value;
+  }
+  kill_host(0);
+  for (const SegmentKey& key : keys) {
+    EXPECT_TRUE(
+        run_task(1, get_host(1).segments.list_saved(key.track, {key.index, key.index + 1})).contains(key.index));
+    EXPECT_TRUE(fetch_segment(1, key)) << key.index.value;
+  }
+}
+
 TEST_F(SiteSegmentsTest, TheCopiesOfASiteThatStaysSilentAndOfASingleHostAreReplaced) {
   cluster_options.site_repair_delay = 10min;
   start_hosts(host_count);
@@ -166,12 +183,48 @@ TEST_F(SiteSegmentsTest, ADrainingHostCountsTheSegmentsThatItsSuccessorsLack) {
   cluster_options.repair_bytes_per_second = 500'000;
   start_hosts(4);
   publish_segments(20);
-  run_task(0, get_host(0).cluster.begin_drain());
+  run_task(0, get_host(0).cluster.begin_retirement());
   EXPECT_GT(run_task(0, get_host(0).segments.count_segments_awaiting_copies()), 0);
   time.advance(1min);
   EXPECT_EQ(run_task(0, get_host(0).segments.count_segments_awaiting_copies()), 0);
   kill_host(0);
   expect_copies_in_distinct_sites();
+}
+
+TEST_F(SiteSegmentsTest, ARefusalCountsAsNoCopyOfARetiringHostsSegments) {
+  start_hosts(4);
+  publish_segments(20);
+  etcd.set_available(false);
+  run_task(0, get_host(0).cluster.begin_retirement());
+  time.advance(1min);
+  EXPECT_GT(run_task(0, get_host(0).segments.count_segments_awaiting_copies()), 0);
+  EXPECT_GT(get_host(0).cluster.count_unpublished_entries(), 0);
+
+  etcd.set_available(true);
+  time.advance(1min);
+  EXPECT_EQ(run_task(0, get_host(0).segments.count_segments_awaiting_copies()), 0);
+  EXPECT_EQ(get_host(0).cluster.count_unpublished_entries(), 0);
+}
+
+TEST_F(SiteSegmentsTest, RetirementEndsAlthoughTheReplicasEvictWhatTheyGet) {
+  start_hosts(1);
+  publish_segments(40);
+  store_options.quota_bytes = get_host(0).storage.get_quota().get_used_bytes() / 4;
+  cluster_options.repair_bytes_per_second = 500'000;
+  kill_host(0);
+  const StoreOptions small_options = std::exchange(store_options, {.block_size = 1});
+  start_host(0);
+  store_options = small_options;
+  start_hosts(3);
+  run_task(0, get_host(0).cluster.begin_retirement());
+
+  std::int64_t count = INT64_MAX;
+  for (int step = 0; step < 300 && count > 0; ++step, time.advance(1s)) {
+    const std::int64_t previous_count =
+        std::exchange(count, run_task(0, get_host(0).segments.count_segments_awaiting_copies()));
+    ASSERT_LE(count, previous_count);
+  }
+  EXPECT_EQ(count, 0);
 }
 
 TEST_F(SiteSegmentsTest, LabellingARunningFleetKeepsEverySegmentAvailable) {
