@@ -63,6 +63,10 @@ def test_resumed_owner_waits_for_the_viewer_that_another_host_has_taken_over(env
     watch_until(lambda: len(owner.list_events("film_indexed")) == 2, "the corrected index")
     owner.pause()
     watch_for(PLAYHEAD_LEASE_S + 1)
+    # The owner's socket still holds renewals of the first viewing, but none of this one.
+    previous_viewing, viewing = viewing, edge.open_viewing(film_id)
+    watch_for(2)
+    previous_viewing.close()
     owner.resume()
     watch_for(6)
 

@@ -232,15 +232,16 @@ void VideoDecoder::send_packet(const AVPacket* packet) {
 
 AVColorTransferCharacteristic VideoDecoder::find_transfer(const AVFrame& frame) const {
   const bool has_packet = frame.pts >= 0 && frame.pts < get_packet_count();
-  int preferred = has_packet ? preferred_transfers_[frame.pts] : int{AVCOL_TRC_UNSPECIFIED};
-  // Some encoders send the message only once. It does not describe an appended part with other primaries.
-  if (preferred == AVCOL_TRC_UNSPECIFIED && frame.color_primaries == AVCOL_PRI_BT2020 && !part_stream_) {
-    preferred = headers_.preferred_transfer;
-  }
-  const bool is_stated = preferred != AVCOL_TRC_UNSPECIFIED && preferred < AVCOL_TRC_NB;
-  // A decoder forgets the container's labels if the bitstream has none.
-  return resolve_transfer(is_stated ? static_cast<AVColorTransferCharacteristic>(preferred) : frame.color_trc,
-                          part_stream_ ? AVCOL_TRC_UNSPECIFIED : initial_codec_.color_trc);
+  const auto choose_transfer = [](int preferred, AVColorTransferCharacteristic fallback) {
+    const bool is_stated = preferred != AVCOL_TRC_UNSPECIFIED && preferred < AVCOL_TRC_NB;
+    return is_stated ? static_cast<AVColorTransferCharacteristic>(preferred) : fallback;
+  };
+  const AVColorTransferCharacteristic own =
+      has_packet ? choose_transfer(preferred_transfers_[frame.pts], frame.color_trc) : frame.color_trc;
+  // A decoder forgets the container's labels if the bitstream has none. An SEI message that is sent only at the film's
+  // start counts like them, so it does not describe an appended part with a label of its own.
+  return part_stream_ ? own
+                      : resolve_transfer(own, choose_transfer(headers_.preferred_transfer, initial_codec_.color_trc));
 }
 
 /// The container's ratio overrides that of the bitstream, but describes only frames of the size in its header.

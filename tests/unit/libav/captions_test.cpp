@@ -2,6 +2,7 @@
 #include <regex>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "unit/libav/test_film.hpp"
 
@@ -116,6 +117,18 @@ TEST_F(CaptionsTest, CaptionsWhoseModeIsSelectedOnceContinue) {
   film.scan_and_correct();
   EXPECT_THAT(list_cues(film, "subtitles-cc1").back(), testing::EndsWith(" Row 13\nRow 14\nRow 15\n"));
   EXPECT_THAT(list_cues(film, "subtitles-cc3").back(), testing::EndsWith(" Pop 15\n"));
+}
+
+TEST_F(CaptionsTest, PaintOnCaptionsWhoseModeIsSelectedOnceContinue) {
+  first_field.clear();
+  send_pairs(first_field, 0, "\x14\x29\x14\x29");
+  send_pairs(first_field, 370, "\x14\x70\x14\x70Late");
+  write_atsc_film();
+  IndexedFilm film(workspace.get_path("film.m2v"));
+  const RenditionId id("subtitles-cc1");
+  EncodeMonitor monitor;
+  const Bytes segment = film.open_encoder()->encode_segment(SegmentIndex(7), {id}, monitor).at(id);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(segment.view(), testing::HasSubstr("-->")), "has substring");
 }
 
 TEST_F(CaptionsTest, PopOnCaptionsAreATrackInEveryContainer) {

@@ -37,6 +37,13 @@ TEST_F(MovedAudioTest, ATrackOfAnotherLanguageIsNoSuccessor) {
   EXPECT_EQ(film.scan_and_correct().corrections, "");
 }
 
+TEST_F(MovedAudioTest, AnotherCodeOfTheSameLanguageIsASuccessor) {
+  IndexedFilm film(generate_film("-f lavfi -i sine=r=48000:d=4 -itsoffset 4 -f lavfi -i sine=r=48000:d=4",
+                                 "-metadata:s:a:0 language=deu -metadata:s:a:1 language=ger"));
+  film.scan_and_correct();
+  EXPECT_EQ(std::ranges::count(film.media.info.renditions, RenditionKind::audio, &Rendition::kind), 1);
+}
+
 TEST_F(MovedAudioTest, ASubtitleStreamIsNoSuccessor) {
   // Five PGS display sets within a second of the sound's end: a presentation segment and an end segment each.
   using namespace std::string_literals;

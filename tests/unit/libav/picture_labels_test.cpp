@@ -46,6 +46,26 @@ TEST_F(PictureLabelsTest, HlgByAnSeiMessageIsToneMappedLikeHlgInTheSequenceSet) 
   }
 }
 
+TEST_F(PictureLabelsTest, HlgByAnSeiMessageDoesNotOverrideTheLabelOfAnAppendedPart) {
+  const auto generate_part = [this](const std::string& file_name, const std::string& transfer) {
+    workspace.generate_film(
+        {file_name,
+         "-c:v libx264 -preset ultrafast -x264-params keyint=48:colorprim=bt2020:colormatrix=bt2020nc:transfer=" +
+             transfer,
+         "-an", "24", "null", 2});
+  };
+  const auto transcode_second_part = [this](const std::string& first, const std::string& second) {
+    workspace.run_command(fmt::format("cat {} {} > film.h264", first, second));
+    return IndexedFilm(workspace.get_path("film.h264")).play_through().at(1).at(video_rendition);
+  };
+  generate_part("hlg.h264", "bt2020-10:alternative-transfer=arib-std-b67");
+  for (const char* transfer : {"smpte2084", "bt709"}) {
+    generate_part("other.h264", transfer);
+    EXPECT_TRUE(transcode_second_part("hlg.h264", "other.h264") == transcode_second_part("other.h264", "other.h264"))
+        << transfer;
+  }
+}
+
 TEST_F(PictureLabelsTest, AnSdrLabelOfTheBitstreamOverridesTheContainers) {
   workspace.generate_film(
       {.video_options = "-c:v libx264 -preset veryfast -g 48 -color_primaries bt709 -color_trc bt709 -colorspace bt709",

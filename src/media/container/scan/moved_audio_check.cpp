@@ -5,6 +5,7 @@
 
 #include "media/container/demux/transport_reader.hpp"
 #include "media/container/scan/time_coverage.hpp"
+#include "media/language.hpp"
 
 namespace playhead {
 namespace {
@@ -118,11 +119,11 @@ class MovedAudioCheck final : public PacketCheck {
 
   /// Whether the PID `id` has another language than `stream_index`, or plays beside it anywhere in the film.
   bool is_separate_track(int id, int stream_index) const {
-    const std::string_view language = get_language_tag(context_.demuxer.get_stream(stream_index));
+    const std::string language = find_language_tag(get_language_tag(context_.demuxer.get_stream(stream_index)));
     return std::ranges::any_of(streams_, [&](const auto& entry) {
       const AVStream& other = context_.demuxer.get_stream(entry.first);
-      const bool has_other_language =
-          !language.empty() && !get_language_tag(other).empty() && get_language_tag(other) != language;
+      const std::string other_language = find_language_tag(get_language_tag(other));
+      const bool has_other_language = !language.empty() && !other_language.empty() && other_language != language;
       return other.id == id && (has_other_language || entry.second.coverage.measure_overlap_s(
                                                           streams_.at(stream_index).coverage) > minimum_gap_s);
     });
