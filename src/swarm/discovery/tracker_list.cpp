@@ -4,6 +4,8 @@
 #include <ranges>
 #include <set>
 
+#include "swarm/discovery/passkey_redaction.hpp"
+
 namespace playhead {
 namespace {
 
@@ -271,8 +273,8 @@ void TrackerList::record_failure(Position tracker, const Error& error) {
   tracker->has_failed = true;
   trackers_.splice(find_group_end(tracker), trackers_, tracker);
   if (listener_) {
-    listener_->on_tracker_failure(
-        Error(error.get_code(), fmt::format("{}: {}", describe_tracker(tracker->url), error.what())));
+    const std::string message = fmt::format("{}: {}", describe_tracker(tracker->url), error.what());
+    listener_->on_tracker_failure(Error(error.get_code(), redact_passkeys(message, tracker->url)));
   }
   update();
 }

@@ -43,6 +43,7 @@ class TrackerListTest : public testing::Test, TrackerList::Listener {
   TransferCounters reported_counters;
   int change_count = 0;
   int peer_list_count = 0;
+  std::string failure_message;
 
  private:
   Task<AnnounceReply> announce(AnnounceRequest request, std::stop_token stop) {
@@ -59,7 +60,7 @@ class TrackerListTest : public testing::Test, TrackerList::Listener {
 
   void on_tracker_peers(const std::vector<Endpoint>& /*peers*/) override { ++peer_list_count; }
   void on_tracker_change() override { ++change_count; }
-  void on_tracker_failure(const Error& /*error*/) override {}
+  void on_tracker_failure(const Error& error) override { failure_message = error.what(); }
 
   std::vector<std::string> announces_;
   std::vector<std::vector<std::string>> tiers_;
@@ -75,6 +76,16 @@ TEST_F(TrackerListTest, AnnouncesAtTheIntervalAndNeverWithinTheMinimumInterval) 
 
   EXPECT_THAT(advance(15min - 3s), IsEmpty());
   EXPECT_THAT(advance(3s), ElementsAre("a:"));
+}
+
+TEST_F(TrackerListTest, AFailureReasonIsReportedWithoutThePasskeysThatItRepeats) {
+  reply.failure_reason =
+      "passkey ABCDEFGHIJ (abcdefg...) in /announce?key=k%3Asecret9 of hunter2 is now 0123456789abcdef0123";
+  join({{"http://ada:hunter2@tracker.example/abcdefghij/announce?passkey=secret9"}});
+  advance(1s);
+  EXPECT_EQ(failure_message,
+            "tracker tracker.example: passkey [redacted] ([redacted]...) in /announce?key=[redacted] of [redacted] is "
+            "now [redacted]");
 }
 
 TEST_F(TrackerListTest, APrivateTorrentPassesSilentTrackersQuicklyAndStaysWithTheOneThatReplies) {
