@@ -66,6 +66,11 @@ def test_fleet_is_set_up_by_copying_the_commands(environment, sample_film, tmp_p
             )
 
         wait_until(lambda: call_api("GET", "/v1/health", links[2])["counts"]["etcd_connected"] == 3, "three hosts")
+        for address in re.search(r"^ETCD_MACHINES=\"(.*)\"", script, re.MULTILINE)[1].split():
+            refusal = send_request(
+                "POST", f"http://{address}:2379/v3/kv/range", json={"key": "AA==", "range_end": "AA=="}
+            )
+            assert "user name is empty" in refusal.text
         (film,) = call_api("GET", "/v1/films", links[3])["films"]
         opened = call_api("POST", "/v1/viewings", links[3], json={"film_id": film["film_id"], "rendition": "360p"})
         assert Viewing(opened, 0, "360p").fetch_segment(0) == sample_film.compute_reference("360p", 0)
