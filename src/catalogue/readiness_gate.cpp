@@ -11,7 +11,8 @@ namespace {
 struct Readiness {
   /// The callee has caught up since it started or resumed.
   bool is_current = false;
-  /// False if the callee started on an empty disk and has not reached etcd, so that its answer proves nothing.
+  /// False if the callee started on an empty or restored disk and has not reached etcd, so that its answer proves
+  /// nothing.
   bool knows_fleet = false;
   ShardedMap::Digests revocation_digests{};
 };
@@ -37,6 +38,7 @@ ReadinessGate::ReadinessGate(const ReplicationContext& context, EtcdMembership& 
       hosts_(context.hosts),
       membership_(membership),
       revocations_(revocations),
+      restore_detector_(context.files),
       stored_peers_(select_peers(hosts_)) {
   rpc_.register_method(readiness_method, [this](NoMessage, const RpcContext& call) {
     handle_caller(call.caller);
@@ -50,6 +52,7 @@ void ReadinessGate::start(bool has_stored_films, std::function<Task<>()> copy_ca
   has_stored_films_ = has_stored_films && hosts_.is_fleet_size_known();
   last_tick_at_ = loop_.now();
   loop_.supervise("cluster.check_readiness", [this] { return check_periodically(); });
+  loop_.supervise("cluster.mark_disk", [this] { return mark_disk_periodically(); });
 }
 
 Task<> ReadinessGate::wait_until_current() {
@@ -72,8 +75,8 @@ bool ReadinessGate::has_recent_confirmation() const {
 }
 
 bool ReadinessGate::knows_fleet() const {
-  return has_stored_films_ || !stored_peers_.empty() || has_caught_up_ ||
-         revocations_.get_confirmation_time() != TimePoint::min();
+  const bool has_own_disk = (has_stored_films_ || !stored_peers_.empty()) && !restore_detector_.was_restored();
+  return has_own_disk || has_caught_up_ || revocations_.get_confirmation_time() != TimePoint::min();
 }
 
 void ReadinessGate::mark_caught_up(TimePoint asked_at) {
@@ -132,6 +135,18 @@ Task<> ReadinessGate::check_periodically() {
   }
 }
 
+Task<> ReadinessGate::mark_disk_periodically() {
+  for (std::optional<ShardedMap::Digests> marked_digests;;) {
+    if (const ShardedMap::Digests digests = revocations_.get_copy().get_digests();
+        has_caught_up_ && digests != marked_digests) {
+      if (co_await run_blocking(loop_, [this] { return restore_detector_.replace_marker(); })) {
+        marked_digests = digests;
+      }
+    }
+    co_await loop_.sleep_for(tick_interval);
+  }
+}
+
 /// Waits for every peer, because etcd and all other hosts may lack a revocation that one of them has.
 Task<> ReadinessGate::catch_up() {
   const TimePoint started_at = loop_.now();
@@ -161,7 +176,7 @@ Task<> ReadinessGate::catch_up() {
       asks_all_hosts && hosts_version == hosts_.get_version() && former_hosts == membership_.get_former_hosts() &&
       count_answers(peers, PeerAnswer::none) + count_answers(former_hosts, PeerAnswer::none) == 0;
   const std::int64_t disk_count = count_answers(peers, PeerAnswer::knows_fleet) + (knows_fleet() ? 1 : 0);
-  if (has_recent_confirmation() || (have_all_answered && 2 * disk_count > std::ssize(peers) + 1)) {
+  if (has_recent_confirmation() || (have_all_answered && disk_count == std::ssize(peers) + 1)) {
     mark_caught_up(started_at);
   }
 }
@@ -188,7 +203,7 @@ Task<ReadinessGate::PeerAnswer> ReadinessGate::query_peer(HostId peer) {
   if (readiness.is_current) {
     mark_caught_up(started_at);
   }
-  co_return readiness.knows_fleet ? PeerAnswer::knows_fleet : PeerAnswer::has_empty_disk;
+  co_return readiness.knows_fleet ? PeerAnswer::knows_fleet : PeerAnswer::has_replaced_disk;
 }
 
 }  // namespace playhead

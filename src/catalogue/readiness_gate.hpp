@@ -1,5 +1,6 @@
 #pragma once
 
+#include "catalogue/restore_detector.hpp"
 #include "cluster/membership/etcd_membership.hpp"
 #include "cluster/replicated_map.hpp"
 
@@ -8,7 +9,8 @@ namespace playhead {
 /// Decides whether a host that has started or resumed has every revocation, and so may answer viewers.
 ///
 /// It is current once it has the revocations of a current peer, of all hosts, or of etcd and the peers that answer. The
-/// second lets a fleet start while etcd is down, unless most disks are empty.
+/// second lets a fleet start while etcd is down, unless a disk is empty or restored: its host may have had a
+/// revocation that only etcd has now.
 class ReadinessGate {
  public:
   ReadinessGate(const ReplicationContext& context, EtcdMembership& membership, ReplicatedMap& revocations);
@@ -31,7 +33,7 @@ class ReadinessGate {
   void handle_caller(const HostId& caller);
 
  private:
-  enum class PeerAnswer { none, has_empty_disk, knows_fleet };
+  enum class PeerAnswer { none, has_replaced_disk, knows_fleet };
 
   bool knows_fleet() const;
   /// An answer proves nothing if it was asked for before a pause.
@@ -40,6 +42,8 @@ class ReadinessGate {
   Task<> wait_for_resumption_copy() const;
   Task<> check_periodically();
   Task<> catch_up();
+  /// Replaces the marker of `restore_detector_` once this host is current, and after each change of the revocations.
+  Task<> mark_disk_periodically();
   /// Returns the query of `peer` that is in progress, or a new one.
   Future<PeerAnswer> start_query(const HostId& peer);
   Task<PeerAnswer> query_peer(HostId peer);
@@ -49,6 +53,7 @@ class ReadinessGate {
   HostDirectory& hosts_;
   EtcdMembership& membership_;
   ReplicatedMap& revocations_;
+  RestoreDetector restore_detector_;
   /// The peers according to the disk. etcd no longer lists those that are cut off from it.
   std::vector<HostId> stored_peers_;
   bool has_caught_up_ = false;

@@ -29,6 +29,11 @@ def try_token(host, token):
     return get_reason(send_request("GET", f"{host.url}/v1/films", headers={"Authorization": f"Bearer {token}"}))
 
 
+def try_token_once_started(host, token):
+    with suppress(requests.ConnectionError):
+        return (reason := try_token(host, token)) != "host_unreachable" and reason
+
+
 def try_link(link):
     return get_reason(send_request("GET", urljoin(link, SEGMENT)))
 
@@ -152,7 +157,7 @@ def test_only_host_with_its_clock_behind_ends_no_valid_token(host):
     assert try_token(host, token) == "ok"
 
 
-def test_revocation_that_only_etcd_holds_is_enforced_once_etcd_returns(environment, tmp_path):
+def test_revocation_that_only_etcd_holds_is_enforced_while_etcd_is_down(environment, tmp_path):
     cluster = environment.start_cluster(2)
     first, second = cluster.hosts
     token = first.make_token("viewer", "--member", "ada")
@@ -166,7 +171,12 @@ def test_revocation_that_only_etcd_holds_is_enforced_once_etcd_returns(environme
     shutil.copytree(tmp_path / "old-disk", first.data_directory)
     cluster.etcd.stop()
     first.spawn()
-    second.start()
+    second.spawn()
+    for host in cluster.hosts:
+        reason = wait_until(lambda member=host: try_token_once_started(member, token), "the host to start")
+        assert reason != "ok"
+    # Both have answered each other by now.
+    assert [try_token(host, token) for host in cluster.hosts] == ["no_quorum"] * 2
 
     cluster.etcd.start()
 

@@ -166,6 +166,53 @@ TEST_F(RevocationFaultTest, MajorityWithOldDisksRefusesUntilTheHostThatKnowsRetu
   expect_refusal_on_all_hosts();
 }
 
+enum class DiskFault { empty, replaced_by_copy, overwritten_by_copy };
+
+struct ReplacedDiskTest : RevocationFaultTest, testing::WithParamInterface<DiskFault> {};
+
+TEST_P(ReplacedDiskTest, FleetRefusesUntilEtcdReturnsIfTheRevokingHostHasLostTheRevocation) {
+  namespace fs = std::filesystem;
+  start_settled_hosts(3);
+  const fs::path directory = cluster.get_data_directory(2);
+  const fs::path copy = fs::path(directory).concat("-copy");
+  fs::copy(directory, copy, fs::copy_options::recursive);
+  kill_host(0);
+  kill_host(1);
+  ASSERT_EQ(revoke_member(2), 200);
+  cluster.time.advance(1s);
+  kill_host(2);
+  erase_revocation_files(2);
+  if (GetParam() != DiskFault::overwritten_by_copy) {
+    fs::remove_all(directory);
+  }
+  if (GetParam() != DiskFault::empty) {
+    fs::copy(copy, directory, fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+  }
+  cluster.etcd.set_available(false);
+
+  for (const int number : {0, 1, 2, 2}) {
+    restart_host(number);
+  }
+  cluster.time.advance(30s);
+  for (const int number : {0, 1, 2}) {
+    EXPECT_EQ(try_token(number, token), "no_quorum") << number;
+  }
+
+  cluster.etcd.set_available(true);
+  cluster.time.advance(30s);
+  expect_refusal_on_all_hosts();
+
+  cluster.etcd.set_available(false);
+  std::ranges::for_each(std::array{0, 1, 2}, [this](int number) { kill_host(number); });
+  std::ranges::for_each(std::array{0, 1, 2}, [this](int number) { restart_host(number); });
+  cluster.time.advance(promised_delay);
+  expect_refusal_on_all_hosts();
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, ReplacedDiskTest,
+                         testing::Values(DiskFault::empty, DiskFault::replaced_by_copy,
+                                         DiskFault::overwritten_by_copy));
+
 TEST_F(RevocationFaultTest, LargeFleetStartsWithoutEtcdOnlyWithEveryHost) {
   constexpr int host_count = 40;
   constexpr int revoking = 25;

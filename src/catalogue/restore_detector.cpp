@@ -1,0 +1,47 @@
+#include "catalogue/restore_detector.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "core/file.hpp"
+#include "core/log.hpp"
+
+namespace playhead {
+namespace {
+
+constexpr auto marker_name = "restore-marker";
+
+/// The birth time is 0 on a file system that has none.
+Json read_file_identity(const std::filesystem::path& path) {
+  struct statx status{};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) {
+    throw std::system_error(errno, std::generic_category(), path.string());
+  }
+  return Json::array({status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec});
+}
+
+}  // namespace
+
+RestoreDetector::RestoreDetector(StateFiles files) : files_(std::move(files)) {
+  if (files_.has_file(marker_name)) {
+    const std::optional<Json> identity = files_.read_json(marker_name);
+    was_restored_ = !identity || *identity != read_file_identity(files_.get_path(marker_name));
+  } else {
+    replace_marker();
+  }
+}
+
+bool RestoreDetector::replace_marker() const {
+  // A durable write truncates this file and renames it, which keeps its identity.
+  const std::filesystem::path temporary_path = files_.get_path(marker_name + std::string(temporary_file_extension));
+  try {
+    write_file(temporary_path, "");
+    files_.write_json(marker_name, read_file_identity(temporary_path));
+    return true;
+  } catch (const std::exception& error) {
+    log_debug("restore_marker_not_written", {{"reason", error.what()}});
+    return false;
+  }
+}
+
+}  // namespace playhead
