@@ -10,8 +10,11 @@ namespace {
 constexpr Duration report_interval = 2s;
 /// Longer than the interval of heartbeats and of a stock player's requests. A stream that resumes later is new.
 constexpr Duration stream_timeout = 15s;
+/// A player that refills its buffer in blocks may read nothing for this long.
+constexpr Duration max_read_gap = 60s;
 /// A player may close its old viewing this long after its new one has begun to play.
 constexpr Duration overlap_tolerance = 2s;
+constexpr Duration min_observed_overlap = 1s;
 /// Players have given up by then, and a device's link is the same when its user plays the film again.
 constexpr Duration refusal_duration = 20s;
 
@@ -28,8 +31,27 @@ StreamLimiter::StreamLimiter(Rpc& rpc, Membership& membership, std::int64_t max_
 void StreamLimiter::record_playback(const ViewingId& id, TimePoint start_time, TimePoint time) {
   if (max_stream_count_ > 0) {
     unreported_[id.claims.member].insert(id.key.value);
-    local_streams_.try_emplace(id.key.value, start_time, time).first->second.played_at = time;
+    Interval& stream = local_streams_.try_emplace(id.key.value, start_time, time).first->second;
+    stream = {std::min(stream.started_at, start_time), time};
   }
+}
+
+void StreamLimiter::record_link_playback(const ViewingId& id, Duration played) {
+  if (max_stream_count_ == 0) {
+    return;
+  }
+  const TimePoint now = loop_.now();
+  Link& link = links_.try_emplace(id.key.value, Interval{now, now}).first->second;
+  if (link.latest.played_at + stream_timeout <= now) {
+    link = {{now, now}, {}, link.latest};
+  }
+  link.played += played;
+  link.latest = {std::min(link.latest.started_at, now - link.played), now};
+  // A player that has read what it would have played during its gap has not paused.
+  if (link.before_gap && link.latest.started_at <= link.before_gap->played_at + overlap_tolerance) {
+    link.latest.started_at = std::min(link.latest.started_at, link.before_gap->started_at);
+  }
+  record_playback(id, link.latest.started_at, now);
 }
 
 void StreamLimiter::require_within_limit(const ViewingId& id) {
@@ -51,10 +73,14 @@ std::vector<std::string> StreamLimiter::apply_report(const Report& report) {
   std::map<std::string, Stream>& streams = streams_[report.first];
   for (const auto& [key, ages] : report.second) {
     if (ages && ages->second < stream_timeout) {
-      Stream& stream = streams.try_emplace(key, now - ages->first, now - ages->second).first->second;
+      const Stream reported{now - ages->first, now - ages->second, now};
+      Stream& stream = streams.try_emplace(key, reported).first->second;
+      if (!stream.displaced_at && stream.played_at + stream_timeout <= reported.started_at) {
+        stream = reported;
+      }
       // The delay of a report makes its times later.
-      stream.started_at = std::min(stream.started_at, now - ages->first);
-      stream.played_at = std::max(stream.played_at, now - ages->second);
+      stream.started_at = std::min(stream.started_at, reported.started_at);
+      stream.played_at = std::max(stream.played_at, reported.played_at);
     }
   }
   std::vector<Stream*> active;
@@ -65,11 +91,17 @@ std::vector<std::string> StreamLimiter::apply_report(const Report& report) {
   }
   // Of the streams that have played since one began, the newest stay.
   std::ranges::sort(active, std::greater(), &Stream::started_at);
-  for (auto newest = active.begin(); newest != active.end() && newest - active.begin() < max_stream_count_; ++newest) {
+  for (auto newest = active.begin(); newest != active.end(); ++newest) {
+    if ((*newest)->played_at + stream_timeout <= now) {
+      continue;
+    }
     std::int64_t count = 1;
     for (Stream* older : std::ranges::subrange(newest + 1, active.end())) {
-      const TimePoint overlap_end = std::min(older->played_at, (*newest)->played_at);
-      if (overlap_end > (*newest)->started_at + overlap_tolerance && ++count > max_stream_count_) {
+      // Reports that have waited in a queue arrive together, and make streams of different times look simultaneous.
+      const TimePoint overlap_start =
+          std::max({(*newest)->started_at + overlap_tolerance, (*newest)->first_reported_at + min_observed_overlap,
+                    older->first_reported_at + min_observed_overlap});
+      if (std::min(older->played_at, (*newest)->played_at) > overlap_start && ++count > max_stream_count_) {
         older->displaced_at = older->displaced_at.value_or(now);
       }
     }
@@ -88,6 +120,7 @@ Task<> StreamLimiter::send_report(Report report) {
   try {
     for (const std::string& key : co_await rpc_.call(host, report_method, report)) {
       refused_.try_emplace(key, loop_.now() + refusal_duration);
+      links_.erase(key);
     }
   } catch (const Error& error) {
     membership_.report_call_error(host, error);
@@ -109,10 +142,12 @@ Task<> StreamLimiter::report_periodically() {
       loop_.spawn(send_report(std::move(report)));
     }
     std::erase_if(local_streams_, [now](const auto& entry) { return entry.second.played_at + stream_timeout <= now; });
+    std::erase_if(links_, [now](const auto& entry) { return entry.second.latest.played_at + max_read_gap <= now; });
     std::erase_if(refused_, [now](const auto& entry) { return entry.second <= now; });
     for (auto& streams : std::views::values(streams_)) {
       std::erase_if(streams, [now](const auto& entry) {
-        return entry.second.displaced_at.value_or(entry.second.played_at) + stream_timeout <= now;
+        const Stream& stream = entry.second;
+        return (stream.displaced_at ? *stream.displaced_at + stream_timeout : stream.played_at + max_read_gap) <= now;
       });
     }
     std::erase_if(streams_, [](const auto& entry) { return entry.second.empty(); });

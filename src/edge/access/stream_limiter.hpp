@@ -19,6 +19,8 @@ class StreamLimiter {
 
   /// Notes that the viewing's player was playing from `start_time` to `time`.
   void record_playback(const ViewingId& id, TimePoint start_time, TimePoint time);
+  /// Notes that a link's reads show a further `played` of playback.
+  void record_link_playback(const ViewingId& id, Duration played);
   /// Notes that this host serves the viewing. Throws ErrorCode::viewing_closed if it has been displaced.
   void require_within_limit(const ViewingId& id);
 
@@ -26,9 +28,22 @@ class StreamLimiter {
   /// A member's viewings, each with how long ago it first and last played, if this host knows that.
   using Report = std::pair<AccountId, std::map<std::string, std::optional<std::pair<Duration, Duration>>>>;
 
+  struct Interval {
+    TimePoint started_at;
+    TimePoint played_at;
+  };
+
+  struct Link {
+    Interval latest;
+    /// Since the latest gap in its reads.
+    Duration played{};
+    std::optional<Interval> before_gap;
+  };
+
   struct Stream {
     TimePoint started_at;
     TimePoint played_at;
+    TimePoint first_reported_at;
     std::optional<TimePoint> displaced_at;
   };
 
@@ -46,7 +61,8 @@ class StreamLimiter {
   /// The keys of the viewings that this host has served since its previous reports.
   std::map<AccountId, std::set<std::string>> unreported_;
   /// The viewings that have recently played at this host.
-  std::map<std::string, Stream> local_streams_;
+  std::map<std::string, Interval> local_streams_;
+  std::map<std::string, Link> links_;
   /// The viewings that this host refuses, each until a time.
   std::map<std::string, TimePoint> refused_;
   /// The streams of the members whose first host this is.

@@ -22,6 +22,8 @@ class LinkPositionEstimator {
   std::optional<double> get_position_s() const;
   bool has_read(double position_s) const;
   double get_read_s() const { return read_s_; }
+  /// Returns the time that the player has played since its latest seek.
+  double get_played_s() const { return played_s_; }
   /// Takes over from another host's estimator, whose values these were. It has no effect unless the latest seek looks
   /// like the continuation of those reads.
   void continue_from(double position_s, double read_s);

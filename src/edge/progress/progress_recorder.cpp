@@ -160,7 +160,9 @@ void ProgressRecorder::update_link(Playback& playback) {
   if (const std::optional<double> position_s = playback.estimator.get_position_s();
       position_s && position_s != playback.position_s && !playback.is_taking_over) {
     set_position(playback, *position_s);
-    limiter_.record_playback(playback.id, loop_.now(), loop_.now());
+    const double played_s = playback.estimator.get_played_s();
+    const double earlier_s = std::exchange(playback.reported_played_s, played_s);
+    limiter_.record_link_playback(playback.id, from_seconds(played_s - (earlier_s <= played_s ? earlier_s : 0)));
   }
 }
 

@@ -54,6 +54,8 @@ class ProgressRecorder {
     std::optional<Playhead> clocked;
     Generation generation;
     LinkPositionEstimator estimator;
+    /// The estimator's played time when the stream limiter was last told of it.
+    double reported_played_s = 0;
     /// The link has jumped, and whether another home has seen the reads in between has yet to be found out.
     bool is_taking_over = false;
     std::map<RenditionKind, LinkTrackDetector> track_detectors;
