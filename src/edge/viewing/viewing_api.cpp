@@ -243,7 +243,9 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
 
 Task<HttpResponse> ViewingApi::find_seek_point(const ApiRequest& request) {
   const TimePoint deadline = loop_.now() + options_.hold_timeout;
-  const auto [id, film] = co_await resolve_viewing_locally(request);
+  // Only the viewing's own hosts learn of its close without a read.
+  const bool is_own_host = std::ranges::count(request.viewing->claims.hosts, membership_.get_local_host().id) > 0;
+  const auto [id, film] = co_await (is_own_host ? resolve_viewing_locally(request) : resolve_viewing(request));
   const double position_s = parse_position(
       RequestBody(dump_json({{"position_s", request.find_query_number("position_s")}})), "position_s", film->info);
   const SeekQuery query{parse_video_rendition(film->info, request.get_query("rendition")), position_s,

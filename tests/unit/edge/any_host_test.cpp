@@ -26,6 +26,12 @@ TEST_F(OtherHostTest, ServesPlaylistsAndSegments) {
   EXPECT_EQ(send_request(others[1], {"GET", viewing.path + "/status"}), "ok");
 }
 
+TEST_F(OtherHostTest, RefusesASeekPointOfAClosedViewing) {
+  ASSERT_EQ(send_request(viewing.hosts[0], {"DELETE", viewing.path}), "ok");
+  EXPECT_EQ(send_request(others[0], {"GET", viewing.path + "/seek-point?rendition=360p&position_s=20"}),
+            "viewing_closed");
+}
+
 TEST_F(OtherHostTest, PassesAStatementToTheOwnerAndRefusesTheEarlierGeneration) {
   ASSERT_EQ(send_request(others[1], viewing.make_segment_request(0)), "ok");
   ASSERT_EQ(seek(viewing, others[0], 200), "ok");
