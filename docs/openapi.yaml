@@ -979,6 +979,7 @@ paths:
               properties:
                 name: {type: string, default: Player, description: It is cut to 100 bytes.}
                 rendition: {type: string, default: original, description: "`original`, `auto`, `source`, or a height such as `720p`."}
+                request_id: &request_id {type: string, maxLength: 100, description: A random text. A request that is repeated with it adds no second device.}
             example: {name: Kodi}
       responses:
         "200": &device
@@ -1052,6 +1053,7 @@ paths:
               properties:
                 code: {type: string, description: "Case, spaces and dashes are ignored."}
                 name: {type: string, description: Replaces the browser's own.}
+                request_id: *request_id
       responses:
         "200": *device
         default: *error
@@ -1454,7 +1456,7 @@ components:
         message: {type: string}
         restate_token: {type: string, description: With `restate_required`.}
         should_reopen: {const: true, description: "With `no_quorum`, if most of the viewing's hosts have left the fleet."}
-        reason: {enum: [profile_changed, partition, member_revoked, link_revoked, device_removed, device_expired, incomplete_file, stream_limit, expired, secret_retired]}
+        reason: {enum: [profile_changed, partition, member_revoked, link_revoked, device_removed, device_expired, incomplete_file, stream_limit, expired, secret_retired, too_many_devices, too_many_removals, too_many_wrong_codes]}
         available_renditions: {type: array, items: {type: string}, description: With `over_capacity`.}
 
     Statement:

@@ -5,6 +5,7 @@
 - **Cause:** An `iat` over 60 s ahead counts as absent, but only until the clock comes near it.
 - **Fix:** A host remembers the postdated tokens that it has seen, and gives each its own revocation once its member has
   one.
+  [A stored first use](../postdated-tokens.md) has since replaced that.
 - **Test:** `access_test.cpp`: `PostdatedTokenStaysRevokedWhenItsIssueTimeArrives`.
 - **Cost:** A revocation for each such token until it expires. A postdated token that no host sees before its `iat`
   cannot be told from one that was issued then.

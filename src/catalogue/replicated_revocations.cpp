@@ -98,6 +98,15 @@ std::size_t ReplicatedRevocations::count_revocations() const {
          std::reduce(expired_counts_.begin(), expired_counts_.end());
 }
 
+std::size_t ReplicatedRevocations::count_token_uses() const {
+  const auto is_use = [](const auto& item) { return item.first.ends_with(Revocation::token_use_suffix); };
+  std::size_t count = 0;
+  for (const ShardedMap::Shard& shard : map_.get_copy().get_shards()) {
+    count += std::count_if(shard.lower_bound(get_first_live_key()), shard.end(), is_use);
+  }
+  return count;
+}
+
 Task<> ReplicatedRevocations::wait_until_current() {
   if (gate_) {
     co_await gate_->wait_until_current();

@@ -31,6 +31,7 @@ class ReplicatedRevocations : public Revocations, private ReplicatedMap::Mediato
   std::vector<Revocation> list_member_revocations() const override;
   std::vector<Revocation> list_revocations(const std::string& after, std::size_t count) const override;
   std::size_t count_revocations() const override;
+  std::size_t count_token_uses() const override;
   bool is_current() const override { return !gate_ || gate_->is_current(); }
   Task<> wait_until_current() override;
   Task<bool> add_revocation(Revocation revocation) override;

@@ -18,6 +18,10 @@ struct Revocation {
   /// A Unix time.
   double revoked_at_s = 0;
 
+  /// Ends the key of an entry that revokes nothing, and records the first use of a postdated token. Its `revoked_at_s`
+  /// is the number of seconds by which the token's `iat` was ahead, so the earliest use stands.
+  static constexpr std::string_view token_use_suffix = ".use";
+
   /// A token may have any lifetime, so a member's revocation never expires. These keys sort after all others.
   static std::string make_member_key(std::string_view account) { return fmt::format("member-{}", account); }
   /// The key begins with the viewing's expiry, so the expired keys are those below make_viewing_key(now, "").
@@ -38,6 +42,8 @@ class Revocations {
   /// Returns the first `count` revocations of any kind whose keys follow `after`, in the order of their keys.
   virtual std::vector<Revocation> list_revocations(const std::string& after, std::size_t count) const = 0;
   virtual std::size_t count_revocations() const = 0;
+  /// Returns how many of those have Revocation::token_use_suffix. It reads every key.
+  virtual std::size_t count_token_uses() const = 0;
 
   /// False while this host has started or resumed and may lack revocations.
   virtual bool is_current() const = 0;

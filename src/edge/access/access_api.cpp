@@ -72,7 +72,7 @@ Task<HttpResponse> AccessApi::revoke_access(const ApiRequest& request) {
 Task<HttpResponse> AccessApi::list_revoked_members(const ApiRequest& request) const {
   PageSelector page(request, default_page_size, max_page_size);
   std::vector<Revocation> members = revocations_.list_member_revocations();
-  const std::size_t link_count = revocations_.count_revocations() - members.size();
+  const std::size_t link_count = revocations_.count_revocations() - revocations_.count_token_uses() - members.size();
   std::ranges::sort(members, std::greater(), &Revocation::revoked_at_s);
   Json selected = Json::array();
   for (const Revocation& revocation : members) {

@@ -2,8 +2,6 @@
 
 #include <boost/algorithm/string/trim.hpp>
 
-#include "core/future.hpp"
-#include "core/hash.hpp"
 #include "core/log.hpp"
 
 namespace playhead {
@@ -13,10 +11,6 @@ constexpr Duration check_interval = 1s;
 constexpr Duration address_lifetime = 10min;
 constexpr std::size_t max_address_count = 100;
 constexpr std::size_t max_address_size = 45;
-constexpr std::size_t max_postdated_token_count = 10'000;
-constexpr std::size_t token_digest_size = 12;
-
-double get_steady_time_s() { return to_seconds(std::chrono::steady_clock::now().time_since_epoch()); }
 
 void attribute_request(const HttpRequest& request, const AccountId& account) {
   if (request.set_account) {
@@ -62,11 +56,10 @@ AccessControl::AccessControl(EventLoop& loop, const Secrets& secrets, Revocation
     : loop_(loop),
       secrets_(secrets),
       revocations_(revocations),
-      clock_(clock),
+      dating_(loop, revocations, clock),
       viewings_(viewings),
       limiter_(limiter),
-      leases_(leases),
-      initial_clock_offset_s_(get_unix_time_s() - get_steady_time_s()) {
+      leases_(leases) {
   loop.supervise("edge.check_access", [this] { return check_periodically(); });
 }
 
@@ -81,12 +74,15 @@ Task<HttpResponse> AccessControl::authorize_and_handle(Role role, const Handler&
     throw Error(ErrorCode::forbidden, "the route needs an admin token");
   }
   attribute_request(request.http, identify_member(claims, token));
-  const AccessCheck require_access = make_token_check(claims, token);
+  co_await dating_.record_use(claims, token);
   request.wait_until_current = std::bind_front(&Revocations::wait_until_current, &revocations_);
   // An operator can examine a host that has not caught up, with a token that names nobody.
   if (claims.role == Role::viewer || claims.subject) {
     co_await revocations_.wait_until_current();
   }
+  // The token's viewings and devices inherit the corrected time.
+  claims.issued_at_s = dating_.compute_issue_time_s(claims, token);
+  const AccessCheck require_access = make_token_check(claims, token);
   // A device's removal of itself must not be answered with the refusal that it causes.
   if (claims.role == Role::admin || request.http.method == "DELETE") {
     require_access();
@@ -109,6 +105,10 @@ std::optional<std::string> AccessControl::find_refusal_reason(const TokenClaims&
   return is_device_removed(claims.device) ? std::optional("device_removed") : std::nullopt;
 }
 
+bool AccessControl::is_link_revoked(const ViewingId& id) const {
+  return revocations_.find_revocation(make_revocation_key(id.claims)) != nullptr;
+}
+
 std::int64_t AccessControl::count_addresses(const ViewerKey& viewer) const {
   return addresses_.contains(viewer) ? std::ssize(addresses_.at(viewer)) : 0;
 }
@@ -118,21 +118,9 @@ std::string AccessControl::find_latest_address(const ViewerKey& viewer) const {
   return count_addresses(viewer) > 0 ? std::ranges::max_element(addresses_.at(viewer), {}, get_time)->first : "";
 }
 
-AccessControl::AccessCheck AccessControl::make_token_check(TokenClaims& claims, const std::string& token) {
-  const AccountId account = identify_member(claims, token);
-  const std::string key = Revocation::make_viewing_key(
-      claims.expires_at_s, encode_base64url(compute_sha256(token).substr(0, token_digest_size)));
-  const double claimed_at_s = std::max(claims.issued_at_s, claims.postdated_at_s);
-  const Revocation* revocation = revocations_.find_revocation(Revocation::make_member_key(account.value));
-  if (claimed_at_s > get_steady_time_s() + get_clock_offset_s() &&
-      (postdated_tokens_.size() < max_postdated_token_count || revocation != nullptr)) {
-    postdated_tokens_.try_emplace(key, account, claims.expires_at_s, claimed_at_s, get_steady_time_s(),
-                                  revocation != nullptr ? revocation->revoked_at_s : 0);
-  }
-  if (const auto postdated = postdated_tokens_.find(key); postdated != postdated_tokens_.end()) {
-    claims.issued_at_s = std::min(claims.issued_at_s, postdated->second.compute_issue_time_s(get_clock_offset_s()));
-  }
-  return [this, account, key, issued_at_s = claims.issued_at_s, device = claims.device] {
+AccessControl::AccessCheck AccessControl::make_token_check(const TokenClaims& claims, const std::string& token) const {
+  return [this, account = identify_member(claims, token), key = make_token_key(claims, token),
+          issued_at_s = claims.issued_at_s, device = claims.device] {
     if (is_member_revoked(account, issued_at_s) || revocations_.find_revocation(key) != nullptr) {
       throw Error(ErrorCode::unauthorized,
                   "the member's access has been revoked; only a token whose iat claim is later, and not in the "
@@ -143,51 +131,6 @@ AccessControl::AccessCheck AccessControl::make_token_check(TokenClaims& claims, 
       throw Error(ErrorCode::unauthorized, "the member has removed this device", {{"reason", "device_removed"}});
     }
   };
-}
-
-double AccessControl::PostdatedToken::compute_issue_time_s(double clock_offset_s) const {
-  const double used_at_s = first_use_time_s + clock_offset_s;
-  if (claimed_at_s > used_at_s + max_clock_skew_s) {
-    return 0;
-  }
-  // The first use followed the earlier revocation, even if that was made by a clock which is ahead.
-  return std::min(claimed_at_s, std::max(used_at_s, std::nextafter(earlier_revoked_at_s, claimed_at_s)));
-}
-
-double AccessControl::get_clock_offset_s() const {
-  return std::max(get_unix_time_s() - get_steady_time_s(), initial_clock_offset_s_);
-}
-
-Task<> AccessControl::revoke_postdated_tokens() {
-  const auto is_revoked = [this](const PostdatedToken& token, double clock_offset_s) {
-    return is_member_revoked(token.account, token.compute_issue_time_s(clock_offset_s));
-  };
-  // If the member's revocation is in the future too, the clock is behind.
-  const auto needs_revocation = [&](const PostdatedToken& token, double clock_offset_s) {
-    const double latest_s = get_steady_time_s() + clock_offset_s + max_clock_skew_s;
-    return is_revoked(token, clock_offset_s) &&
-           !is_member_revoked(token.account, std::min(token.claimed_at_s, latest_s));
-  };
-  if (std::ranges::any_of(postdated_tokens_,
-                          [&](const auto& entry) { return needs_revocation(entry.second, get_clock_offset_s()); })) {
-    const double fleet_time_s = co_await clock_.fetch_time_s();
-    const double clock_offset_s = std::max(fleet_time_s - get_steady_time_s(), get_clock_offset_s());
-    std::erase_if(postdated_tokens_, [&](const auto& entry) {
-      return entry.second.compute_issue_time_s(clock_offset_s) == entry.second.claimed_at_s;
-    });
-    for (const auto& [key, token] : postdated_tokens_) {
-      if (needs_revocation(token, clock_offset_s) && revocations_.find_revocation(key) == nullptr) {
-        // Even after a failure, this host has the revocation and passes it on.
-        start_task(loop_, revocations_.add_revocation({key}));
-      }
-    }
-  }
-  std::erase_if(
-      postdated_tokens_, [this, now_s = get_unix_time_s(), offset_s = get_clock_offset_s()](const auto& entry) {
-        const auto& [key, token] = entry;
-        return revocations_.find_revocation(key) != nullptr || static_cast<double>(token.expires_at_s) < now_s ||
-               (token.compute_issue_time_s(offset_s) > 0 && token.claimed_at_s + max_clock_skew_s < now_s);
-      });
 }
 
 Task<HttpResponse> AccessControl::handle_viewing_request(const Handler& handler, ApiRequest& request) {
@@ -317,7 +260,6 @@ Task<> AccessControl::check_periodically() {
     }
     // A link's viewing expires during a pause, and its next request opens it again.
     std::erase_if(addresses_, [](const auto& entry) { return entry.second.empty(); });
-    co_await revoke_postdated_tokens();
   }
 }
 

@@ -2,8 +2,8 @@
 
 #include "catalogue/revocations.hpp"
 #include "edge/access/device_leases.hpp"
-#include "edge/access/fleet_clock.hpp"
 #include "edge/access/stream_limiter.hpp"
+#include "edge/access/token_dating.hpp"
 #include "edge/api_request.hpp"
 #include "edge/viewing/viewing_table.hpp"
 
@@ -36,6 +36,8 @@ class AccessControl {
   /// Returns "member_revoked" or "device_removed" if the access of a device's `claims` has ended.
   std::optional<std::string> find_refusal_reason(const TokenClaims& claims) const;
 
+  bool is_link_revoked(const ViewingId& id) const;
+
   /// Returns the number of client addresses that have used the viewing on this host in the last minutes.
   std::int64_t count_addresses(const ViewerKey& viewer) const;
   /// Returns the one of those addresses that has used it last, or an empty string.
@@ -51,27 +53,7 @@ class AccessControl {
     std::weak_ptr<const std::stop_source> stop;
   };
 
-  struct PostdatedToken {
-    AccountId account;
-    std::int64_t expires_at_s = 0;
-    /// Its `iat` claim.
-    double claimed_at_s = 0;
-    /// The steady clock at its first use on this host, and its member's Revocation::revoked_at_s then, or 0.
-    double first_use_time_s = 0;
-    double earlier_revoked_at_s = 0;
-
-    /// Returns the latest time at which the token can have been issued, or 0 if its `iat` counts as absent.
-    /// `clock_offset_s` is the Unix time minus the steady clock.
-    double compute_issue_time_s(double clock_offset_s) const;
-  };
-
-  /// Corrects the issue time of a token that is known to be postdated, because its viewings inherit that.
-  AccessCheck make_token_check(TokenClaims& claims, const std::string& token);
-  /// A token whose `iat` is in the future would become later than its member's revocation, so it gets its own.
-  /// That is permanent, so the fleet's clocks decide.
-  Task<> revoke_postdated_tokens();
-  /// Returns the Unix time minus the steady clock, ignoring a step back of the system clock.
-  double get_clock_offset_s() const;
+  AccessCheck make_token_check(const TokenClaims& claims, const std::string& token) const;
   Task<HttpResponse> handle_viewing_request(const Handler& handler, ApiRequest& request);
   Task<HttpResponse> handle_while_permitted(AccessCheck require_access, const Handler& handler, ApiRequest& request);
   bool is_member_revoked(const AccountId& account, double token_issued_at_s) const;
@@ -86,15 +68,11 @@ class AccessControl {
   EventLoop& loop_;
   const Secrets& secrets_;
   Revocations& revocations_;
-  FleetClock& clock_;
+  TokenDating dating_;
   ViewingTable& viewings_;
   StreamLimiter& limiter_;
   DeviceLeases& leases_;
-  /// The Unix time minus the steady clock at the start, which reveals a later step of the system clock.
-  double initial_clock_offset_s_;
   std::vector<ActiveRequest> active_requests_;
-  /// By Revocation::key, the unexpired tokens that this host has seen with an `iat` in the future.
-  std::map<std::string, PostdatedToken> postdated_tokens_;
   /// The viewings whose ids are signed by one of `verifying_secrets_`, with their Revocation::key.
   std::map<ViewerKey, std::string> verified_viewings_;
   std::vector<std::string> verifying_secrets_;

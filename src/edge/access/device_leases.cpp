@@ -23,7 +23,7 @@ double find_token_expiry_s(const Fields& fields) {
 }  // namespace
 
 void DeviceLeases::record_token_use(const TokenClaims& claims) {
-  if (!claims.subject) {
+  if (!claims.subject || claims.film) {
     return;
   }
   const AccountId member = identify_member(claims, "");
@@ -57,8 +57,10 @@ Task<> DeviceLeases::require_lease(TokenClaims claims) {
     co_return;
   }
   const Subscription permit = co_await read_permits_.acquire();
+  const double read_at_s = get_unix_time_s();
   const double expiry_s = find_token_expiry_s(co_await members_.read_record(member.value)) + grace_period_s_;
-  lease_expiries_s_.insert(member, expiry_s, 1);
+  // A token that is used after the read can shorten the lease, but not below the grace period from then on.
+  lease_expiries_s_.insert(member, std::min(expiry_s, read_at_s + grace_period_s_), 1);
   if (get_unix_time_s() >= expiry_s) {
     throw Error(ErrorCode::forbidden,
                 "the member's latest token expired over edge.device_grace_s ago; the device works again once the "

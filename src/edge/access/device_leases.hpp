@@ -18,13 +18,13 @@ class DeviceLeases {
       : loop_(loop), members_(members), grace_period_s_(to_seconds(grace_period)) {}
 
   /// Calls renew_lease() in the background, unless this host has recently written about the same expiry, or `claims`
-  /// name no member.
+  /// name no member or are limited to a film.
   void record_token_use(const TokenClaims& claims);
   /// `claims` are those of a member's own valid token. Throws ErrorCode::no_quorum.
   Task<> renew_lease(TokenClaims claims);
 
   /// Throws ErrorCode::forbidden if the lease of the member of `claims` has expired, and ErrorCode::no_quorum. A host
-  /// reads the member's record only when the lease that it knows has expired.
+  /// reads the member's record only when the lease may have expired.
   Task<> require_lease(TokenClaims claims);
 
  private:
@@ -35,7 +35,7 @@ class DeviceLeases {
   double grace_period_s_;
   /// By member, the `exp` claim that this host has written last, and when.
   LruCache<AccountId, std::pair<std::int64_t, TimePoint>> renewals_{10'000};
-  /// By member, the Unix time of the expiry that this host has read last.
+  /// By member, the Unix time until which the lease lasts, whichever token is used next.
   LruCache<AccountId, double> lease_expiries_s_{10'000};
   /// The holder of an expired device can cause any number of reads.
   Semaphore read_permits_{loop_, 8};

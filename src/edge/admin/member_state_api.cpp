@@ -45,7 +45,9 @@ bool is_valid_field(std::string_view key, const Json& value) {
       {"token_expires_at_s", [](const Json& field) { return field.is_number(); }},
       {"device/", [](const Json& field) { return field.is_null() || is_device(field); }},
       {"device", is_device},
-      {"signature", is_string}};
+      {"signature", is_string},
+      {"signatures",
+       [](const Json& field) { return field.is_array() && std::ranges::all_of(field, &Json::is_string); }}};
   const std::size_t record_size = key.find('/');
   if (record_size == std::string_view::npos) {
     return false;

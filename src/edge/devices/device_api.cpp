@@ -10,9 +10,19 @@ namespace {
 
 constexpr Duration poll_hold_duration = 5s;
 constexpr Duration poll_interval = 500ms;
+constexpr std::size_t max_request_id_size = 100;
 
 std::string get_string_or(const RequestBody& body, const std::string& name, const std::string& default_value) {
   return body.contains(name) && !body.get_string(name).empty() ? body.get_string(name) : default_value;
+}
+
+std::string parse_request_id(const RequestBody& body) {
+  std::string id = get_string_or(body, "request_id", "");
+  if (id.size() > max_request_id_size) {
+    throw Error(ErrorCode::bad_request,
+                fmt::format("request_id has {} bytes; it may have {}", id.size(), max_request_id_size));
+  }
+  return id;
 }
 
 HttpResponse make_private_response(const Json& body) {
@@ -55,7 +65,7 @@ Task<HttpResponse> DeviceApi::add_player(const ApiRequest& request) {
   }
   const std::string name = get_string_or(body, "name", "Player");
   co_await prepare_addition(request.claims);
-  const auto [device, secret] = co_await devices_.add_player(request.claims, name, rendition);
+  const auto [device, secret] = co_await devices_.add_player(request.claims, name, rendition, parse_request_id(body));
   const std::string url = make_device_url(membership_, secret) + "/";
   Json reply = device.describe();
   reply.update({{"url", url},
@@ -108,7 +118,8 @@ Task<HttpResponse> DeviceApi::approve_pairing(const ApiRequest& request) {
   const RequestBody body(request.http.body);
   const std::string name = get_string_or(body, "name", "");
   co_await prepare_addition(request.claims);
-  co_return make_json_response(co_await pairings_.approve_pairing(request.claims, body.get_string("code"), name));
+  co_return make_json_response(
+      co_await pairings_.approve_pairing(request.claims, body.get_string("code"), name, parse_request_id(body)));
 }
 
 }  // namespace playhead

@@ -1,5 +1,6 @@
 #include "edge/devices/device_links.hpp"
 
+#include "core/hash.hpp"
 #include "edge/links/link_playlists.hpp"
 #include "media/link_variants.hpp"
 
@@ -10,6 +11,8 @@ constexpr std::string_view playlist_extension = ".m3u8";
 constexpr std::size_t nonce_length = 16;
 /// A device gets the same link for this share of a link's lifetime.
 constexpr double link_reuse_share = 0.25;
+/// After this many of a film's links have been revoked in that time, each request gets its own.
+constexpr int max_shared_attempt_count = 20;
 
 /// A device's rendition applies to all films, so one that a film lacks is no error.
 RenditionId choose_rendition(const FilmInfo& info, std::string name) {
@@ -67,7 +70,12 @@ Task<HttpResponse> DeviceLinks::play_film(const DeviceRequest& request) {
       co_await wait_for_ready_film(films_.loop, films_.catalogue, FilmId(api.path_parameters.at("film_id")),
                                    films_.options.hold_timeout, api.disconnected);
   const RenditionId rendition = choose_rendition(film->info, api.path_parameters.at("rendition"));
-  const ViewingId id = sign_link(request, *film, rendition);
+  ViewingId id = sign_link(request, *film, rendition, "");
+  // The revocation of a link ends only that link.
+  for (int attempt = 1; access_.is_link_revoked(id); ++attempt) {
+    id = sign_link(request, *film, rendition,
+                   attempt <= max_shared_attempt_count ? std::to_string(attempt) : generate_random_bytes(8));
+  }
   std::string url;
   if (rendition == original_rendition) {
     url = co_await file_api_.find_file_url(id, film, api.disconnected);
@@ -97,25 +105,25 @@ Task<HttpResponse> DeviceLinks::play_film(const DeviceRequest& request) {
 }
 
 /// A player may open its URL several times for one playback, at any host, so the link depends only on the request.
-ViewingId DeviceLinks::sign_link(const DeviceRequest& request, const FilmRecord& film,
-                                 const RenditionId& rendition) const {
+ViewingId DeviceLinks::sign_link(const DeviceRequest& request, const FilmRecord& film, const RenditionId& rendition,
+                                 std::string_view salt) const {
   const double lifetime_s = to_seconds(films_.options.viewing_lifetime);
   const double period_s = link_reuse_share * lifetime_s;
   const double period_end_s = std::ceil(get_unix_time_s() / period_s) * period_s;
-  const std::string identity = fmt::format("{} {} {} {} {}", request.device.id, film.id, rendition, period_end_s,
-                                           find_client_address(request.api.http));
+  const std::string identity = fmt::format("{} {} {} {} {}{}{}", request.device.id, film.id, rendition, period_end_s,
+                                           find_client_address(request.api.http), salt.empty() ? "" : " ", salt);
   const std::string nonce = secrets_.sign("device-link-v1", identity).substr(0, nonce_length);
-  return sign_viewing_id(secrets_,
-                         {.nonce = nonce,
-                          .film = film.id,
-                          .profile = film.get_track_profile(),
-                          .hosts = films_.membership.rank_hosts(nonce, 1),
-                          .member = identify_member(request.api.claims, ""),
-                          .plain_rendition = rendition,
-                          .expires_at_s = std::lround(period_end_s + lifetime_s + film.info.timeline.get_duration_s()),
-                          .member_name = request.device.member,
-                          .token_issued_at_s = request.device.token_issued_at_s,
-                          .device = request.device.id});
+  return sign_viewing_id(secrets_, {.nonce = nonce,
+                                    .film = film.id,
+                                    .profile = film.get_track_profile(),
+                                    .hosts = films_.membership.rank_hosts(nonce, 1),
+                                    .member = identify_member(request.api.claims, ""),
+                                    .plain_rendition = rendition,
+                                    .expires_at_s = std::lround(period_end_s - period_s + lifetime_s +
+                                                                film.info.timeline.get_duration_s()),
+                                    .member_name = request.device.member,
+                                    .token_issued_at_s = request.device.token_issued_at_s,
+                                    .device = request.device.id});
 }
 
 }  // namespace playhead

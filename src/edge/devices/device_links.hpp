@@ -45,7 +45,8 @@ class DeviceLinks {
   Task<HttpResponse> play_film(const DeviceRequest& request);
 
  private:
-  ViewingId sign_link(const DeviceRequest& request, const FilmRecord& film, const RenditionId& rendition) const;
+  ViewingId sign_link(const DeviceRequest& request, const FilmRecord& film, const RenditionId& rendition,
+                      std::string_view salt) const;
 
   FilmApiContext& films_;
   const Secrets& secrets_;

@@ -35,6 +35,21 @@ std::string normalize_secret(std::string secret) {
   return secret;
 }
 
+/// Returns the signature of `id` by each of `secrets`.
+std::set<std::string> sign_with_each(const Secrets& secrets, const std::string& id) {
+  std::set<std::string> signatures;
+  for (const std::string& value : secrets.values) {
+    signatures.insert(Secrets{{value}}.sign(signature_purpose, id));
+  }
+  return signatures;
+}
+
+Error make_device_count_error() {
+  return {ErrorCode::limit_exceeded,
+          fmt::format("the member has {} devices; remove one first", max_device_count),
+          {{"reason", "too_many_devices"}}};
+}
+
 Error make_unknown_url_error() {
   return {ErrorCode::not_found, "no device has this URL; check it, or add the device again on the player page"};
 }
@@ -67,15 +82,20 @@ Json Device::describe() const {
 }
 
 Task<std::pair<Device, std::string>> DeviceRegistry::add_player(TokenClaims owner, std::string name,
-                                                                std::string rendition) {
-  std::string secret = generate_random_bytes(device_secret_length);
+                                                                std::string rendition, std::string request_id) {
+  // The time of the token keeps a readmitted member from getting the URL of a revoked device.
+  const Json request = Json::array({owner.subject, owner.issued_at_s, request_id});
+  std::string secret = request_id.empty()
+                           ? generate_random_bytes(device_secret_length)
+                           : compute_hmac_sha256(secrets_.derive_keys("device-secret-v1").at(0), dump_json(request))
+                                 .substr(0, device_secret_length);
   for (char& character : secret) {
     character = secret_alphabet[static_cast<unsigned char>(character) % secret_alphabet.size()];
   }
   Device device{compute_device_id(secret), std::move(name), true, 0, std::move(rendition)};
   device = co_await add_device(std::move(owner), std::move(device));
-  const std::map<std::string, Json> values{{"device", device},
-                                           {"signature", secrets_.sign(signature_purpose, device.id)}};
+  std::map<std::string, Json> values = make_signature_fields(device.id);
+  values.emplace("device", device);
   co_await members_.write_record(get_player_record(device.id), values, members_.make_timestamp());
   co_return std::pair(device, secret);
 }
@@ -114,17 +134,18 @@ Task<Device> DeviceRegistry::find_player(std::string secret) {
   }
   const std::string id = compute_device_id(normalize_secret(std::move(secret)));
   std::optional<Player> player = players_.find(id);
-  const std::string signature = secrets_.sign(signature_purpose, id);
-  if (player && player->signature == signature) {
+  const std::set<std::string> signatures = sign_with_each(secrets_, id);
+  if (player && player->signatures == signatures) {
     co_return player->device;
   }
   player = co_await load_player(id);
-  if (!secrets_.verify(signature_purpose, id, player->signature)) {
+  if (std::ranges::none_of(player->signatures, [&](const std::string& signature) {
+        return secrets_.verify(signature_purpose, id, signature);
+      })) {
     throw make_unknown_url_error();
   }
-  if (std::exchange(player->signature, signature) != signature) {
-    const std::map<std::string, Json> values{{"signature", signature}};
-    co_await members_.write_record(get_player_record(id), values, members_.make_timestamp());
+  if (!std::ranges::includes(std::exchange(player->signatures, signatures), signatures)) {
+    co_await members_.write_record(get_player_record(id), make_signature_fields(id), members_.make_timestamp());
   }
   players_.insert(id, *player, 1);
   co_return player->device;
@@ -135,9 +156,15 @@ Task<Device> DeviceRegistry::add_device(TokenClaims owner, Device device) {
   const std::string record = identify_member(owner, "").value;
   const Subscription permit = co_await addition_lock_.acquire();
   const Fields fields = co_await members_.read_record(record);
-  if (select_devices(fields).size() >= max_device_count) {
-    throw Error(ErrorCode::limit_exceeded,
-                fmt::format("the member has {} devices; remove one first", max_device_count));
+  const std::vector<Device> devices = select_devices(fields);
+  if (const auto added = std::ranges::find(devices, device.id, &Device::id); added != devices.end()) {
+    co_return *added;
+  }
+  if (revocations_.find_revocation(make_device_revocation_key(device.id)) != nullptr) {
+    throw Error(ErrorCode::bad_request, "request_id is that of a device which has been removed");
+  }
+  if (devices.size() >= max_device_count) {
+    throw make_device_count_error();
   }
   const Timestamp now = members_.make_timestamp();
   const auto is_recent_removal = [now](const auto& field) {
@@ -145,8 +172,10 @@ Task<Device> DeviceRegistry::add_device(TokenClaims owner, Device device) {
            field.second.written_at > now - removal_window_days * 24 * 3600 * 1000;
   };
   if (std::ranges::count_if(fields, is_recent_removal) >= max_recent_removal_count) {
-    throw Error(ErrorCode::limit_exceeded, fmt::format("the member has removed {} devices within {} days",
-                                                       max_recent_removal_count, removal_window_days));
+    throw Error(
+        ErrorCode::limit_exceeded,
+        fmt::format("the member has removed {} devices within {} days", max_recent_removal_count, removal_window_days),
+        {{"reason", "too_many_removals"}});
   }
   device.name = make_label(device.name, max_name_size);
   device.created_at_s = now / 1000;
@@ -154,8 +183,19 @@ Task<Device> DeviceRegistry::add_device(TokenClaims owner, Device device) {
   device.token_issued_at_s = owner.issued_at_s;
   const std::map<std::string, Json> values{{get_field_name(device.id), device}};
   co_await members_.write_record(record, values, now);
+  // Of two hosts that add a device at once, at least one reads both.
+  if (select_devices(co_await members_.read_record(record)).size() > max_device_count) {
+    const std::map<std::string, Json> tombstone{{get_field_name(device.id), nullptr}};
+    co_await members_.write_record(record, tombstone, members_.make_timestamp(), std::stop_token());
+    throw make_device_count_error();
+  }
   log_info("device_added", {{"member", device.member}, {"device", device.id}, {"is_player", device.is_player}});
   co_return device;
+}
+
+std::map<std::string, Json> DeviceRegistry::make_signature_fields(const std::string& id) const {
+  // Hosts of release 0.4.0 read only the first field.
+  return {{"signature", secrets_.sign(signature_purpose, id)}, {"signatures", sign_with_each(secrets_, id)}};
 }
 
 std::vector<Device> DeviceRegistry::select_devices(const Fields& fields) const {
@@ -180,7 +220,12 @@ Task<DeviceRegistry::Player> DeviceRegistry::load_player(std::string id) {
   if (!fields.contains("device")) {
     throw make_unknown_url_error();
   }
-  co_return Player{Json::parse(fields.at("device").value), Json::parse(fields.at("signature").value)};
+  Player player{Json::parse(fields.at("device").value)};
+  if (fields.contains("signatures")) {
+    Json::parse(fields.at("signatures").value).get_to(player.signatures);
+  }
+  player.signatures.insert(Json::parse(fields.at("signature").value).get<std::string>());
+  co_return player;
 }
 
 }  // namespace playhead

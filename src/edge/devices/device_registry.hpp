@@ -45,8 +45,10 @@ class DeviceRegistry {
         lookup_permits_(loop, 8),
         addition_lock_(loop, 1) {}
 
-  /// Returns the device with the secret of its URL, of which the fleet stores only a digest.
-  Task<std::pair<Device, std::string>> add_player(TokenClaims owner, std::string name, std::string rendition);
+  /// Returns the device with the secret of its URL, of which the fleet stores only a digest. Calls with the
+  /// same `owner` and a non-empty `request_id` return the same device.
+  Task<std::pair<Device, std::string>> add_player(TokenClaims owner, std::string name, std::string rendition,
+                                                  std::string request_id);
   /// Returns the device with its token.
   Task<std::pair<Device, std::string>> add_browser(TokenClaims owner, std::string name);
   /// Returns the devices that still have access, the oldest first.
@@ -59,11 +61,13 @@ class DeviceRegistry {
  private:
   struct Player {
     Device device;
-    /// Ties the URL to the fleet's secret like every other credential. Each use renews it during a rotation.
-    std::string signature;
+    /// They tie the URL to the fleet's secret like every other credential. A use during a rotation signs with both
+    /// secrets, so the order in which hosts reload them does not matter.
+    std::set<std::string> signatures;
   };
 
   Task<Device> add_device(TokenClaims owner, Device device);
+  std::map<std::string, Json> make_signature_fields(const std::string& id) const;
   std::vector<Device> select_devices(const Fields& fields) const;
   Task<Player> load_player(std::string id);
 

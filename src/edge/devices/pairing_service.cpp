@@ -4,6 +4,7 @@
 
 #include "core/hash.hpp"
 #include "core/unicode.hpp"
+#include "edge/parallel_calls.hpp"
 
 namespace playhead {
 namespace {
@@ -17,6 +18,9 @@ constexpr std::size_t max_failure_count = 1000;
 constexpr std::int64_t max_member_failure_count = 10;
 /// A browser whose reply is lost can fetch its token again for this long.
 constexpr Duration token_retention = 1min;
+constexpr auto ranking_key = "pairings";
+/// A code is found unless more hosts than this have joined ahead of its own.
+constexpr std::size_t searched_host_count = 32;
 constexpr Duration call_timeout = 8s;
 constexpr std::size_t max_name_size = 100;
 
@@ -49,6 +53,8 @@ PairingService::PairingService(Rpc& rpc, Membership& membership, DeviceRegistry&
     return serve_begin(request.first, request.second);
   });
   rpc.register_method(poll_method, [this](const std::string& secret, const RpcContext&) { return serve_poll(secret); });
+  rpc.register_method(has_code_method,
+                      [this](const std::string& code, const RpcContext&) { return find_pairing(code) != nullptr; });
   rpc.register_method(approve_method,
                       [this](Approval approval, const RpcContext&) { return serve_approval(std::move(approval)); });
 }
@@ -57,7 +63,7 @@ template <typename Request>
 Task<Json> PairingService::call_first_host(RpcMethod<Request, Json> method, std::type_identity_t<Request> request) {
   const Subscription permit = co_await call_permits_.acquire();
   const auto can_pair = [](const HostInfo& host) { return host.fleet_version >= current_fleet_version; };
-  const std::vector<HostId> hosts = membership_.rank_eligible_hosts("pairings", 1, can_pair);
+  const std::vector<HostId> hosts = membership_.rank_eligible_hosts(ranking_key, 1, can_pair);
   const HostId host = hosts.empty() ? rpc_.get_local_host() : hosts.front();
   const std::stop_source unreachable;
   const Subscription monitor = membership_.monitor_host(host);
@@ -74,9 +80,10 @@ Task<Json> PairingService::poll_pairing(const std::string& secret) {
   return call_first_host(poll_method, make_label(secret, max_name_size));
 }
 
-Task<Json> PairingService::approve_pairing(TokenClaims owner, const std::string& code, const std::string& name) {
-  return call_first_host(approve_method,
-                         {normalize_code(code), make_label(name, max_name_size), *owner.subject, owner.issued_at_s});
+Task<Json> PairingService::approve_pairing(TokenClaims owner, const std::string& code, const std::string& name,
+                                           std::string request_id) {
+  return call_first_host(approve_method, {normalize_code(code), make_label(name, max_name_size), *owner.subject,
+                                          owner.issued_at_s, std::move(request_id)});
 }
 
 Json PairingService::serve_begin(const std::string& name, const std::string& address) {
@@ -92,12 +99,16 @@ Json PairingService::serve_begin(const std::string& name, const std::string& add
   return {{"code", code.insert(code_length / 2, "-")}, {"secret", secret}, {"expires_in_s", code_lifetime}};
 }
 
-Json PairingService::serve_poll(const std::string& secret) {
-  const std::shared_ptr<Pairing> pairing = find_pairing(secret.substr(0, code_length));
+Task<Json> PairingService::serve_poll(std::string secret) {
+  const std::string code = secret.substr(0, code_length);
+  const std::shared_ptr<Pairing> pairing = find_pairing(code);
+  if (const std::optional<HostId> host = pairing ? std::nullopt : co_await find_earlier_host(code)) {
+    co_return co_await rpc_.call(*host, poll_method, secret, {call_timeout});
+  }
   if (!pairing || !compare_in_constant_time(secret, pairing->secret)) {
     throw Error(ErrorCode::not_found, "the pairing has expired; begin a new one");
   }
-  return pairing->state;
+  co_return pairing->state;
 }
 
 Task<Json> PairingService::serve_approval(Approval approval) {
@@ -107,24 +118,56 @@ Task<Json> PairingService::serve_approval(Approval approval) {
   }
   if (failures_.size() >= max_failure_count ||
       std::ranges::count(std::views::values(failures_), approval.member) >= max_member_failure_count) {
-    throw Error(ErrorCode::limit_exceeded, "too many wrong codes have been entered; try again in ten minutes");
+    throw Error(ErrorCode::limit_exceeded, "too many wrong codes have been entered; try again in ten minutes",
+                {{"reason", "too_many_wrong_codes"}});
   }
   const std::shared_ptr<Pairing> pairing = find_pairing(approval.code);
-  if (!pairing || std::exchange(pairing->is_code_used, true)) {
-    failures_.emplace_back(now, approval.member);
-    throw Error(ErrorCode::not_found, "the code is wrong, has expired, or has been used");
+  const std::pair approver(approval.member, approval.request_id);
+  if (pairing && !pairing->device) {
+    pairing->approved_by = approver;
+    pairing->device = start_task(rpc_.get_loop(), add_browser(pairing, approval));
+  } else if (!pairing || approval.request_id.empty() || pairing->approved_by != approver) {
+    // It counts during the search, so parallel guesses cannot pass the limits.
+    const std::pair failure = failures_.emplace_back(now, approval.member);
+    const std::optional<HostId> host = pairing ? std::nullopt : co_await find_earlier_host(approval.code);
+    if (!host) {
+      throw Error(ErrorCode::not_found, "the code is wrong, has expired, or has been used");
+    }
+    if (const auto counted = std::ranges::find(failures_, failure); counted != failures_.end()) {
+      failures_.erase(counted);
+    }
+    co_return co_await rpc_.call(*host, approve_method, approval, {call_timeout});
   }
-  const TokenClaims owner{.role = Role::viewer, .subject = approval.member, .issued_at_s = approval.token_issued_at_s};
-  const std::string name = approval.name.empty() ? pairing->name : approval.name;
+  const Future<Json> device = *pairing->device;
   try {
-    const auto [device, token] = co_await devices_.add_browser(owner, name);
-    pairing->state = {{"state", "approved"}, {"token", token}, {"device_id", device.id}};
-    pairing->expires_at = rpc_.get_loop().now() + token_retention;
-    co_return device.describe();
+    co_return co_await device.get();
   } catch (const Error&) {
-    pairing->is_code_used = false;
+    // The code is unused again.
+    pairing->device.reset();
     throw;
   }
+}
+
+Task<Json> PairingService::add_browser(std::shared_ptr<Pairing> pairing, Approval approval) {
+  const TokenClaims owner{.role = Role::viewer, .subject = approval.member, .issued_at_s = approval.token_issued_at_s};
+  const std::string name = approval.name.empty() ? pairing->name : approval.name;
+  const auto [device, token] = co_await devices_.add_browser(owner, name);
+  pairing->state = {{"state", "approved"}, {"token", token}, {"device_id", device.id}};
+  pairing->expires_at = rpc_.get_loop().now() + token_retention;
+  co_return device.describe();
+}
+
+Task<std::optional<HostId>> PairingService::find_earlier_host(std::string code) {
+  std::vector<HostId> hosts = membership_.rank_hosts(ranking_key, searched_host_count);
+  std::erase(hosts, rpc_.get_local_host());
+  const ParallelCalls<bool> calls(rpc_, membership_);
+  calls.start_calls(hosts, has_code_method, code);
+  const auto find_host = [&calls]() -> std::optional<HostId> {
+    const auto reply = std::ranges::find_if(calls.get_replies(), [](const auto& entry) { return entry.second; });
+    return reply != calls.get_replies().end() ? std::optional(reply->first) : std::nullopt;
+  };
+  co_await calls.wait_until([&] { return find_host().has_value(); });
+  co_return find_host();
 }
 
 std::shared_ptr<PairingService::Pairing> PairingService::find_pairing(const std::string& code) const {

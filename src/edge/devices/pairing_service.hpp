@@ -8,7 +8,8 @@ namespace playhead {
 
 /// Pairs a browser that shows a code with the member who enters it elsewhere, as in RFC 8628. All pairings are in the
 /// memory of one host, the first in a rendezvous order, so a code works once and wrong codes count in the whole fleet.
-/// If that host changes, browsers ask for new codes. The constructor registers the RPC methods.
+/// A host that has become the first finds the earlier codes at the hosts that follow it. If a code's host stops, its
+/// browser asks for a new one. The constructor registers the RPC methods.
 class PairingService {
  public:
   static constexpr Duration code_lifetime = 10min;
@@ -20,8 +21,10 @@ class PairingService {
   /// Returns {"state"}, with "token" and "device_id" once approved. Throws ErrorCode::not_found.
   Task<Json> poll_pairing(const std::string& secret);
   /// `owner` must have passed require_device_manager(). Returns Device::describe(). An empty `name` keeps the browser's
-  /// own. Throws ErrorCode::not_found or limit_exceeded.
-  Task<Json> approve_pairing(TokenClaims owner, const std::string& code, const std::string& name);
+  /// own. An approval that is repeated with a non-empty `request_id` returns the same. Throws ErrorCode::not_found or
+  /// limit_exceeded.
+  Task<Json> approve_pairing(TokenClaims owner, const std::string& code, const std::string& name,
+                             std::string request_id);
 
  private:
   struct Pairing {
@@ -29,23 +32,29 @@ class PairingService {
     std::string name;
     std::string address;
     TimePoint expires_at;
-    bool is_code_used = false;
     Json state = {{"state", "pending"}};
+    /// The member and the request id of the approval that has used the code, and its result.
+    std::pair<std::string, std::string> approved_by;
+    std::optional<Future<Json>> device;
   };
   struct Approval {
     std::string code;
     std::string name;
     std::string member;
     double token_issued_at_s = 0;
+    std::string request_id;
 
-    NLOHMANN_DEFINE_TYPE_INTRUSIVE(Approval, code, name, member, token_issued_at_s)
+    NLOHMANN_DEFINE_TYPE_INTRUSIVE_WITH_DEFAULT(Approval, code, name, member, token_issued_at_s, request_id)
   };
 
   template <typename Request>
   Task<Json> call_first_host(RpcMethod<Request, Json> method, std::type_identity_t<Request> request);
   Json serve_begin(const std::string& name, const std::string& address);
-  Json serve_poll(const std::string& secret);
+  Task<Json> serve_poll(std::string secret);
   Task<Json> serve_approval(Approval approval);
+  Task<Json> add_browser(std::shared_ptr<Pairing> pairing, Approval approval);
+  /// Returns the other host that has `code`, because it was the first before further hosts joined.
+  Task<std::optional<HostId>> find_earlier_host(std::string code);
   /// Returns null if the code is unknown or has expired.
   std::shared_ptr<Pairing> find_pairing(const std::string& code) const;
   void make_room();
@@ -53,6 +62,7 @@ class PairingService {
   static constexpr RpcMethod<std::pair<std::string, std::string>, Json> begin_method{"edge.begin_pairing"};
   static constexpr RpcMethod<std::string, Json> poll_method{"edge.poll_pairing"};
   static constexpr RpcMethod<Approval, Json> approve_method{"edge.approve_pairing"};
+  static constexpr RpcMethod<std::string, bool> has_code_method{"edge.has_pairing_code"};
 
   Rpc& rpc_;
   Membership& membership_;

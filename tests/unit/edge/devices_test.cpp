@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 
+#include "edge/viewing/viewing_id.hpp"
 #include "member_fixture.hpp"
 #include "net/url.hpp"
 
@@ -143,6 +144,25 @@ TEST_F(DevicesTest, DevicesStopAfterTheMembersLastTokenAndResumeWithTheNext) {
   EXPECT_EQ(try_token(1, browser), "ok");
 }
 
+TEST_F(DevicesTest, AHostThatKnowsALongLeaseStopsTheDeviceAfterAShorterToken) {
+  options.device_grace_period = 0s;
+  start_hosts(3);
+  const Player player = add_player(ada);
+  ASSERT_EQ(try_player(1, player), "ok");
+  use_and_outlive_token();
+  EXPECT_EQ(try_player(1, player), "device_expired");
+}
+
+TEST_F(DevicesTest, ATokenForOneFilmResumesNoDevice) {
+  options.device_grace_period = 0s;
+  start_hosts(1);
+  const Player player = add_player(ada);
+  use_and_outlive_token();
+  ASSERT_EQ(try_token(0, issue_token(secrets, {Role::viewer, FilmId("film"), "ada"}, 1h)), "ok");
+  cluster.time.advance(1s);
+  EXPECT_EQ(try_player(0, player), "device_expired");
+}
+
 TEST_F(DevicesTest, ATokenRenewsTheLeaseAgainAfterAShorterOneAtAnotherHost) {
   options.device_grace_period = 0s;
   start_hosts(2);
@@ -209,6 +229,87 @@ TEST_F(DevicesTest, AUrlThatIsUsedDuringARotationOutlastsTheOldSecret) {
   EXPECT_EQ(try_player(0, unused), "not_found");
   restart_host(0);
   EXPECT_EQ(try_player(0, used), "ok");
+}
+
+TEST_F(DevicesTest, AHostThatIsBehindInARotationUndoesNoRenewal) {
+  start_hosts(2);
+  const Player player = add_player(ada);
+  secrets.values = {"new", "secret"};
+  ASSERT_EQ(try_player(0, player), "ok");
+  secrets.values = {"secret", "new"};
+  ASSERT_EQ(try_player(1, player), "ok");
+  secrets.values = {"new", "secret"};
+  ASSERT_EQ(try_player(0, player), "ok");
+  secrets.values = {"new"};
+  EXPECT_EQ(try_player(1, player), "ok");
+}
+
+TEST_F(DevicesTest, ARevokedLinkIsReplacedByTheSameNewOneAtEveryHost) {
+  start_hosts(2);
+  const Player player = add_player(ada);
+  const std::string revoked = open_link(0, player);
+  ASSERT_EQ(revoke(0, {{"link", revoked}}), 200);
+  cluster.time.advance(promised_delay);
+  const std::string segment = open_link(1, player);
+  EXPECT_EQ(get_reason(fetch(1, segment)), "ok");
+  EXPECT_EQ(open_link(0, player), segment);
+  EXPECT_EQ(get_reason(fetch(1, revoked)), "link_revoked");
+}
+
+TEST_F(DevicesTest, ALinkLastsNoLongerThanItsLifetimeAndTheFilm) {
+  start_hosts(1);
+  const std::string segment = open_link(0, add_player(ada)).substr(std::string_view("/v1/viewings/").size());
+  const ViewingClaims claims = decode_viewing_id(segment.substr(0, segment.find('/'))).claims;
+  const double remaining_s = static_cast<double>(claims.expires_at_s) - get_unix_time_s() - 600;
+  EXPECT_LE(remaining_s, to_seconds(options.viewing_lifetime) + 1);
+  EXPECT_GE(remaining_s, 0.7 * to_seconds(options.viewing_lifetime));
+}
+
+TEST_F(DevicesTest, ARepeatedRequestAddsNoSecondDevice) {
+  start_hosts(2);
+  const auto add_device = [this](int number, const std::string& token, const std::string& request_id) {
+    const Json device = call_json(number, token, "POST", "/v1/me/devices", {{"request_id", request_id}});
+    return parse_url(device.at("url").get<std::string>()).target;
+  };
+  const std::string path = add_device(0, ada, "first");
+  EXPECT_EQ(add_device(1, ada, "first"), path);
+  EXPECT_NE(add_device(1, ada, "second"), path);
+  EXPECT_NE(add_device(1, bob, "first"), path);
+  EXPECT_EQ(fetch(0, path).status, 200);
+
+  Json approval = {{"code", begin_pairing(0).at("code")}, {"request_id", "third"}};
+  EXPECT_EQ(call_json(0, ada, "POST", "/v1/pairings/approve", approval),
+            call_json(1, ada, "POST", "/v1/pairings/approve", approval));
+  EXPECT_EQ(call(1, bob, "POST", "/v1/pairings/approve", approval).status, 404);
+  EXPECT_EQ(approve(1, ada, approval.at("code")), 404);
+  EXPECT_EQ(count_devices(0, ada), 3);
+}
+
+TEST_F(DevicesTest, HostsThatAddDevicesAtOnceKeepToTheLimit) {
+  start_hosts(3);
+  for (int count = 0; count < 19; ++count) {
+    add_player(ada);
+  }
+  std::vector<Future<HttpResponse>> responses;
+  for (const int number : {0, 1, 2}) {
+    responses.push_back(start_request(number, add_token({"POST", "/v1/me/devices", {}, "{}"}, ada)));
+  }
+  const auto added_count =
+      std::ranges::count_if(responses, [this](const auto& reply) { return wait_for_response(reply).status == 200; });
+  EXPECT_LE(added_count, 1);
+  EXPECT_EQ(count_devices(0, ada), 19 + added_count);
+}
+
+TEST_F(DevicesTest, ACodeOutlastsTheJoiningOfHosts) {
+  start_hosts(1);
+  const Json pairing = begin_pairing(0);
+  for (int number = 1; number < 12; ++number) {
+    restart_host(number);
+  }
+  cluster.time.advance(5s);
+  ASSERT_NE(cluster.get_host(0).membership.rank_hosts("pairings", 1).front(), cluster.get_host_id(0));
+  EXPECT_EQ(approve(5, ada, pairing.at("code")), 200);
+  EXPECT_EQ(parse_body(poll(7, pairing.at("secret"))).at("state"), "approved");
 }
 
 TEST_F(DevicesTest, AMemberHasAtMostTwentyDevices) {
