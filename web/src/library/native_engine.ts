@@ -1,7 +1,14 @@
 import { getRetryDelayMs, PlayheadError, rankRenditions, sleepFor, type Track } from "./api.js";
 import type { Engine, EngineContext, EngineStatus, TrackSelection } from "./engine.js";
 import { isHostAnswering } from "./fleet_client.js";
-import { closeViewing, getServerUrl, openViewing, type OpenReply, type OpenRequest } from "./viewing_api.js";
+import {
+  closeViewing,
+  fetchRevocation,
+  getServerUrl,
+  openViewing,
+  type OpenReply,
+  type OpenRequest,
+} from "./viewing_api.js";
 import { isWebKit } from "./webkit.js";
 
 /** The browser does not tell a failed host from media that it cannot play, so this many links are tried in a row. */
@@ -232,8 +239,16 @@ export class NativeEngine implements Engine {
       return;
     }
     const { signal } = this.#opening;
-    await sleepFor(getRetryDelayMs(this.#failureCount));
-    if (!signal.aborted) {
+    const [revocation] = await Promise.all([
+      fetchRevocation(this.#link.base_urls[0]),
+      sleepFor(getRetryDelayMs(this.#failureCount)),
+    ]);
+    if (signal.aborted) {
+      return;
+    }
+    if (revocation) {
+      onFailure(revocation);
+    } else {
       await this.#openLink();
     }
   }

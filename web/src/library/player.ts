@@ -101,6 +101,8 @@ export class Player extends EventTarget {
   #isNative = !getMediaSourceClass();
   #hasChosenSubtitles = false;
   readonly #failedRenditions = new Set<string>();
+  /** A browser's own player may show a failed rendition again, so the size of that set does not bound the restarts. */
+  #renditionFailureCount = 0;
   readonly #failedAudioRenditions = new Set<string>();
   #restartedAtMs = -Infinity;
   #session: Session;
@@ -347,10 +349,12 @@ export class Player extends EventTarget {
         await this.#reloadFilm();
       } else if (error.code === SOURCE_UNSUPPORTED) {
         this.#failedRenditions.add(SOURCE_RENDITION);
+        this.#renditionFailureCount += 1;
       } else if (error.code === "playback_failed" && performance.now() > this.#restartedAtMs + RESTART_INTERVAL_MS) {
         this.#restartedAtMs = performance.now();
       } else if (error.code === "playback_failed" && this.#hasRenditionToTry()) {
         this.#failedRenditions.add(rendition === SOURCE_RENDITION ? rendition : displayedRendition);
+        this.#renditionFailureCount += 1;
       } else if (error.code !== SEGMENT_MISMATCH) {
         throw error;
       }
@@ -365,7 +369,7 @@ export class Player extends EventTarget {
   }
 
   #hasRenditionToTry(): boolean {
-    return this.#session.renditions.length > 1 && this.#failedRenditions.size < MAX_FAILED_RENDITION_COUNT;
+    return this.#session.renditions.length > 1 && this.#renditionFailureCount < MAX_FAILED_RENDITION_COUNT;
   }
 
   async #reloadFilm(): Promise<void> {

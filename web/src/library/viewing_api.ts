@@ -1,6 +1,6 @@
 /** The requests that viewings with statements and plain links have in common. */
-import { callApi, retryRequest, sleepFor } from "./api.js";
-import type { PlayheadError, ReadyFilm, SeekRange, TimelineDescription, WaitStatus } from "./api.js";
+import { callApi, PlayheadError, retryRequest, REVOCATION_REASONS, sleepFor } from "./api.js";
+import type { ReadyFilm, SeekRange, TimelineDescription, WaitStatus } from "./api.js";
 import type { FleetClient } from "./fleet_client.js";
 
 export interface OpenRequest {
@@ -113,6 +113,17 @@ async function closeAtAnyHost(baseUrls: string[], keepalive: boolean): Promise<b
 /** Returns undefined if the host does not answer. */
 export function fetchWaitStatus(baseUrl: string): Promise<WaitStatus | undefined> {
   return callApi<WaitStatus>(`${baseUrl}/status`, { timeoutMs: STATUS_TIMEOUT_MS }).catch(() => undefined);
+}
+
+/** Returns the host's refusal if an operator, the member or the stream limit has ended the viewing or link. */
+export function fetchRevocation(baseUrl: string): Promise<PlayheadError | undefined> {
+  return callApi(`${baseUrl}/status`, { timeoutMs: STATUS_TIMEOUT_MS }).then(
+    () => undefined,
+    (cause: unknown) => {
+      const error = PlayheadError.from(cause);
+      return REVOCATION_REASONS.includes(error.body.reason ?? "") ? error : undefined;
+    },
+  );
 }
 
 /** Returns the cheapest start in `range`, or `positionS` if the host does not answer. */

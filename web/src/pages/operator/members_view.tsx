@@ -146,7 +146,7 @@ function AccessForm({ result, setResult, onRevoked }: AccessFormProps): JSX.Elem
   const { isRunning, error, run } = useAction();
   const [text, setText] = useState("");
   const subject = text.trim();
-  const isLink = subject.includes("/v1/viewings/");
+  const isLink = /\/v1\/viewings\/|\/d\/\w{16}([/?#]|$)/.test(subject);
   const revokeSubject = (): void => {
     setResult(undefined);
     if (isLink || confirmRevocation(subject)) {

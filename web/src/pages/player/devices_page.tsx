@@ -33,13 +33,25 @@ const URL_LABELS: [keyof PlayerUrls, string][] = [
   ["playlist_url", "VLC: open a network stream"],
 ];
 
+const LIMIT_TEXTS: Partial<Record<string, string>> = {
+  too_many_devices: "You have too many devices. Remove one first.",
+  too_many_removals:
+    "You have removed 30 devices within 30 days, so you cannot add one until some of that time has passed.",
+  too_many_wrong_codes: "There were too many wrong codes. Try again in ten minutes.",
+};
+
+/** Lets the fleet recognize a request that FleetClient repeats at another host. */
+function generateRequestId(): string {
+  return crypto.getRandomValues(new Uint32Array(4)).join("-");
+}
+
 /** The general texts for these codes speak of films. */
 function DeviceError({ error, texts }: { error?: PlayheadError; texts: Partial<Record<string, string>> }): JSX.Element {
   const forbidden = "This sign-in cannot change your devices. Use the link that the club sent you.";
   const catalogue_unavailable = "The club’s servers are being upgraded. Try again later.";
-  return (
-    <ErrorMessage message={{ forbidden, catalogue_unavailable, ...texts }[error?.code ?? ""] ?? describeError(error)} />
-  );
+  const text =
+    LIMIT_TEXTS[error?.body.reason ?? ""] ?? { forbidden, catalogue_unavailable, ...texts }[error?.code ?? ""];
+  return <ErrorMessage message={text ?? describeError(error)} />;
 }
 
 /** A code from a link is never approved without a press, because anyone can send such a link. */
@@ -52,7 +64,12 @@ function ApprovalForm({ linkedCode, onChange }: { linkedCode: string; onChange: 
     event.preventDefault();
     setDevice(undefined);
     action.run(async (fleet) => {
-      setDevice(await fleet.callApi<Device>("/v1/pairings/approve", { method: "POST", body: { code } }));
+      setDevice(
+        await fleet.callApi<Device>("/v1/pairings/approve", {
+          method: "POST",
+          body: { code, request_id: generateRequestId() },
+        }),
+      );
       setCode("");
       onChange();
     });
@@ -96,7 +113,12 @@ function PlayerForm({ onChange }: { onChange: () => void }): JSX.Element {
   const addPlayer = (event: Event): void => {
     event.preventDefault();
     action.run(async (fleet) => {
-      setUrls(await fleet.callApi<PlayerUrls>(DEVICES_PATH, { method: "POST", body: { name, rendition } }));
+      setUrls(
+        await fleet.callApi<PlayerUrls>(DEVICES_PATH, {
+          method: "POST",
+          body: { name, rendition, request_id: generateRequestId() },
+        }),
+      );
       setName("");
       onChange();
     });
@@ -116,7 +138,7 @@ function PlayerForm({ onChange }: { onChange: () => void }): JSX.Element {
         <option value="auto">Streams with automatic quality</option>
         <option value="720p">Streams in 720p, for a slow connection</option>
       </select>
-      <DeviceError error={action.error} texts={{ limit_exceeded: "You have too many devices. Remove one first." }} />
+      <DeviceError error={action.error} texts={{ limit_exceeded: "You cannot add another device now." }} />
       <button class="primary" disabled={action.isRunning}>
         Get its address
       </button>

@@ -15,10 +15,14 @@ const DEVICE_NAMES: [RegExp, string][] = [
   [/Mobile/, "Phone"],
 ];
 
-/** Returns the token that a member approves. A code that expires is replaced. */
-async function pairDevice(onCode: (code: string) => void, signal: AbortSignal): Promise<string | undefined> {
+/** Returns the token that a member approves. A code that expires is replaced. `onRefusal` precedes each retry. */
+async function pairDevice(
+  onCode: (code: string) => void,
+  onRefusal: (error: PlayheadError) => void,
+  signal: AbortSignal,
+): Promise<string | undefined> {
   const postPairing = <Reply,>(path: string, body: object): Promise<Reply | undefined> =>
-    retryRequest(() => callApi<Reply>(`${SERVER_URL}/v1/pairings${path}`, { method: "POST", body }), signal);
+    retryRequest(() => callApi<Reply>(`${SERVER_URL}/v1/pairings${path}`, { method: "POST", body }), signal, onRefusal);
   const name = DEVICE_NAMES.find(([pattern]) => pattern.test(navigator.userAgent))?.[1] ?? "Browser";
   let pairing: { code: string; secret: string } | undefined;
   while (!signal.aborted) {
@@ -44,7 +48,11 @@ function PairingCode({ onToken }: { onToken: (token: string) => void }): JSX.Ele
   const [error, setError] = useState<PlayheadError>();
   useEffect(() => {
     const pairing = new AbortController();
-    pairDevice(setCode, pairing.signal).then(
+    const showCode = (newCode: string): void => {
+      setCode(newCode);
+      setError(undefined);
+    };
+    pairDevice(showCode, setError, pairing.signal).then(
       (token) => token && !pairing.signal.aborted && onToken(token),
       (cause: unknown) => setError(PlayheadError.from(cause)),
     );

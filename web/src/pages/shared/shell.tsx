@@ -15,11 +15,13 @@ const SIGN_IN_TEXTS = {
     prompt: "Open the link that the club sent you, or paste it here.",
     invalid: "That link has expired or is incomplete. Ask the club for a new link.",
     revoked: "The club has ended your access. Ask the club if you think this is a mistake.",
+    removed: "This device has been removed from your devices. Sign it in again to watch.",
   },
   admin: {
     prompt: "Paste the output of “playhead token --role admin”.",
     invalid: "That token has expired, is incomplete, or is not an admin token of this fleet.",
     revoked: "That token's member has been revoked.",
+    removed: "That token's device has been removed.",
   },
 };
 

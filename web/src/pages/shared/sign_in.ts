@@ -1,12 +1,12 @@
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 
-import { PlayheadError, sleepFor } from "../../library/api.js";
+import { PlayheadError, retryRequest, sleepFor } from "../../library/api.js";
 import { FleetClient, type Role } from "../../library/fleet_client.js";
 import { updateFragment, useFragment, useWindowEvent } from "./hooks.js";
 import { parsePastedLink } from "./pasted_link.js";
 import type { Session } from "./resource.js";
 
-export type Rejection = "invalid" | "revoked";
+export type Rejection = "invalid" | "revoked" | "removed";
 
 export interface SignIn {
   session?: Session;
@@ -23,11 +23,12 @@ export interface SignIn {
 export const SERVER_URL = new URL(".", location.href).href.slice(0, -1);
 const SERVER_REFRESH_INTERVAL_MS = 30_000;
 const RETRY_INTERVAL_MS = 1000;
+const SIGNED_OUT_KEY_PREFIX = "playhead.v1.signed-out.";
 
-function readSubject(token: string, decodeBytes: (bytes: string) => string): string {
+function readClaim(token: string, name: string, decodeBytes = (bytes: string): string => bytes): string {
   try {
     const bytes = atob(token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/"));
-    return String((JSON.parse(decodeBytes(bytes)) as { sub?: string | number }).sub ?? "");
+    return String((JSON.parse(decodeBytes(bytes)) as Record<string, string | number>)[name] ?? "");
   } catch {
     return "";
   }
@@ -38,15 +39,30 @@ function readSubject(token: string, decodeBytes: (bytes: string) => string): str
  * character for each byte, as in the keys that browsers have stored.
  */
 export function getMemberName(token: string): string {
-  return readSubject(token, (bytes) => bytes);
+  return readClaim(token, "sub");
 }
 
 export function getDisplayName(token: string): string {
-  return readSubject(token, (bytes) => new TextDecoder().decode(Uint8Array.from(bytes, (byte) => byte.charCodeAt(0))));
+  return readClaim(token, "sub", (bytes) =>
+    new TextDecoder().decode(Uint8Array.from(bytes, (byte) => byte.charCodeAt(0))),
+  );
 }
 
 function classifyRejection({ body }: PlayheadError): Rejection {
-  return body.reason === "member_revoked" ? "revoked" : "invalid";
+  return body.reason === "member_revoked" ? "revoked" : body.reason === "device_removed" ? "removed" : "invalid";
+}
+
+/** Removes each paired device that has signed out. Its token stays in storage until a host has answered. */
+function removeSignedOutDevices(serverUrls: string[]): void {
+  for (const key of Object.keys(localStorage).filter((name) => name.startsWith(SIGNED_OUT_KEY_PREFIX))) {
+    const fleet = new FleetClient(serverUrls, localStorage.getItem(key) ?? "");
+    const path = `/v1/me/devices/${key.slice(SIGNED_OUT_KEY_PREFIX.length)}`;
+    const forgetToken = (): void => localStorage.removeItem(key);
+    retryRequest(() => fleet.callApi(path, { method: "DELETE" }), new AbortController().signal).then(
+      forgetToken,
+      forgetToken,
+    );
+  }
 }
 
 /** Waits until a host has judged `token`. Returns undefined if it is valid. */
@@ -88,6 +104,11 @@ export function useSignIn(role: Role): SignIn {
   const signOut = (): void => {
     storage.removeItem(storageKey);
     setState({ token: "" });
+    const deviceId = readClaim(token, "playhead_device");
+    if (deviceId) {
+      localStorage.setItem(SIGNED_OUT_KEY_PREFIX + deviceId, token);
+      removeSignedOutDevices(listServerUrls());
+    }
   };
   // A token that has expired in another tab is stored as "", and must not end this tab's film.
   const followOtherTabs = (): void => {
@@ -102,6 +123,7 @@ export function useSignIn(role: Role): SignIn {
   // The hosts outlast a session, so signing in again does not need the page's own host.
   const latestFleet = useRef<FleetClient>();
   const listServerUrls = (): string[] => latestFleet.current?.listServerUrls() ?? [SERVER_URL];
+  useEffect(() => removeSignedOutDevices(listServerUrls()), []);
 
   const candidate = useFragment().get("token");
   useEffect(() => {
