@@ -96,7 +96,7 @@ def test_films_of_an_earlier_release_play_after_an_upgrade(environment, kind, re
         assert " 0 damaged" in get_output(run_playhead("verify", "--data-dir", host.data_directory))
         assert {path.stat().st_mode & 0o077 for path in host.data_directory.glob("torrents/*")} == {0}
     exported, expected_export = (
-        [(entry["film"], entry["metainfo_base64"]) for entry in map(json.loads, text.splitlines())]
+        [(entry["film"], entry["metainfo_base64"]) for entry in map(json.loads, text.splitlines()) if "film" in entry]
         for text in (
             get_output(run_on_host(hosts[0], "catalogue", "export")),
             (deployment.directory / "export.jsonl").read_text(),

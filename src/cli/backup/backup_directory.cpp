@@ -208,6 +208,10 @@ std::optional<MetadataFile> BackupDirectory::find_metadata(const fs::path& relat
   if (!original) {
     return std::nullopt;
   }
+  if (!fs::exists(path_ / copy_directory_name) && !fs::exists(get_checksum_path(path))) {
+    return MetadataFile{path, original->size, true,
+                        fmt::format("{} is from a release that wrote no checksum of it", path.string())};
+  }
   const std::string& checksum = original->computed_checksum;
   // Two files that are truncated to nothing are equal too.
   const bool equals_copy =
