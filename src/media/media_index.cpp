@@ -142,6 +142,14 @@ std::optional<std::map<RenditionId, int>> find_track_files(const MediaIndex& ind
   }
 }
 
+std::vector<std::pair<RenditionKind, int>> list_omitted_streams(const MediaIndex& index) {
+  try {
+    return FramedJson::parse(index.container_state).header.at("layout").at("omitted_streams");
+  } catch (const std::exception&) {
+    return {};
+  }
+}
+
 std::optional<std::set<int>> list_track_file_indexes(const MediaIndex& index) {
   if (std::cmp_greater_equal(std::ranges::count(index.info.renditions, RenditionKind::subtitles, &Rendition::kind),
                              maximum_tracks_per_kind)) {

@@ -38,6 +38,8 @@ void validate_film_info(const FilmInfo& info);
 
 /// Returns the file index of each track that is in a file beside the film, or nullopt if `index` does not state them.
 std::optional<std::map<RenditionId, int>> find_track_files(const MediaIndex& index);
+/// Returns SourceLayout::omitted_streams, or none if `index` does not state them.
+std::vector<std::pair<RenditionKind, int>> list_omitted_streams(const MediaIndex& index);
 /// Returns the indexes of the files beside the film from which it has tracks. Returns nullopt if `index` does not state
 /// them, or has reached the limit of subtitle tracks.
 std::optional<std::set<int>> list_track_file_indexes(const MediaIndex& index);

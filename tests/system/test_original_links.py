@@ -355,3 +355,14 @@ def test_link_whose_viewing_has_expired_is_listed_again_after_a_read_of_the_head
     # Such a read reveals no position.
     (viewing,) = wait_until(lambda: request_range(link, "0-99").ok and list_viewings(), "the link to be listed")
     assert viewing["is_link"]
+
+
+def test_file_tracks_count_the_streams_that_give_no_track(environment, tmp_path):
+    path, cues_path = tmp_path / "film.mkv", tmp_path / "cues.srt"
+    cues_path.write_text("1\n00:00:01,000 --> 00:00:03,000\nText\n\n")
+    options = "-f lavfi -i testsrc2=s=128x72 -f lavfi -i sine -t 4 -map 1 -map 2 -map 2 -map 0 -map 0 -write_crc32 0"
+    run_command("ffmpeg", "-v", "error", "-i", cues_path, *options.split(), *"-c:a aac -c:s copy".split(), path)
+    path.write_bytes(path.read_bytes().replace(b"A_AAC", b"A_AC4", 1).replace(b"S_TEXT/UTF8", b"S_TEXT/USF\0", 1))
+    host = environment.start_host({"encoder.backend": "x264"})
+    link = open_link(host, host.add_film(environment.start_swarm(path).torrent_path))
+    assert link["file_tracks"] == ["audio-unsupported-0", "audio-0", "subtitles-unsupported-0", "subtitles-0"]

@@ -131,6 +131,14 @@ Task<std::shared_ptr<const FileApi::FilmFiles>> FileApi::load_files(std::shared_
       result.tracks.push_back({track.id, track.kind, file_index});
     }
   }
+  // A player also numbers the streams that give the film no track.
+  for (const auto& [kind, index] : co_await run_blocking(loop_, [&media] { return list_omitted_streams(*media); })) {
+    const auto successor = std::ranges::find_if(result.tracks, [kind, count = index](const LinkedTrack& track) mutable {
+      return track.kind == kind && count-- == 0;
+    });
+    result.tracks.insert(successor,
+                         {RenditionId(fmt::format("{}-unsupported-{}", Json(kind).get<std::string>(), index)), kind});
+  }
   // A player numbers the tracks of subtitle files in the order in which it is given those.
   std::ranges::sort(result.files, {}, [&result](const LinkedFile& file) {
     return file.file_index

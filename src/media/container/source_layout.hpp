@@ -177,6 +177,8 @@ struct SourceLayout {
   /// Whether the first keyframe has a sequence header of its own. It matters only without `has_all_headers`.
   bool has_in_band_headers = false;
   std::map<RenditionId, SourceTrack> tracks;
+  /// The audio and subtitle streams that give no track, each with its index among the file's streams of that kind.
+  std::vector<std::pair<RenditionKind, int>> omitted_streams;
   std::optional<int> poster_file_index;
   std::vector<int> font_file_indexes;
   /// Present if the film has `source_rendition`.
@@ -214,7 +216,7 @@ struct SourceLayout {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SourceLayout, start_s, end_s, frames_per_second, frame_step,
                                                 video_frames, tracks, timestamp_jumps, rounding_thresholds,
-                                                poster_file_index, font_file_indexes, remux_format,
+                                                omitted_streams, poster_file_index, font_file_indexes, remux_format,
                                                 has_false_presentation_times, video_headers, has_all_headers,
                                                 has_in_band_headers, late_streams, parts, undeclared_dolby_vision_level,
                                                 has_false_dolby_vision_record)

@@ -106,6 +106,25 @@ MeasuredFilm measure_parts(std::optional<Demuxer>& demuxer, BlockCache& cache, C
   return film;
 }
 
+void record_omitted_streams(const Demuxer& demuxer, SourceLayout& layout) {
+  for (const auto& [type, kind] :
+       {std::pair(AVMEDIA_TYPE_AUDIO, RenditionKind::audio), {AVMEDIA_TYPE_SUBTITLE, RenditionKind::subtitles}}) {
+    int index = 0;
+    for (const AVStream* stream : demuxer.get_streams()) {
+      if (stream->codecpar->codec_type != type) {
+        continue;
+      }
+      const auto has_stream = [stream](const auto& entry) {
+        return !entry.second.file_index && entry.second.stream_index == stream->index;
+      };
+      if (std::ranges::none_of(layout.tracks, has_stream)) {
+        layout.omitted_streams.emplace_back(kind, index);
+      }
+      ++index;
+    }
+  }
+}
+
 void apply_audio_corrections(SourceLayout& layout) {
   for (auto& [id, track] : layout.tracks) {
     track.is_damaged = layout.corrections.damaged_audio_tracks.contains(id.value);
@@ -182,6 +201,7 @@ MediaIndex build_media_index(SourceReader& source, const std::string& correction
     info.renditions.push_back(rendition);
     state.layout.tracks[rendition.id] = track;
   }
+  record_omitted_streams(demuxer, state.layout);
   return {info, source.get_size(), std::move(segments), serialize_container_state(state),
           source.get_size() - film.get_size()};
 }

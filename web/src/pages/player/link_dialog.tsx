@@ -92,9 +92,9 @@ function quoteArgument(text: string): string {
   return `'${text.replaceAll("'", "%27")}'`;
 }
 
-function listMpvTrackOptions({ fileTracks }: Link, { tracks, audioTrack, subtitleTrack }: TrackChoice): string[] {
+function listMpvTrackOptions({ fileTracks }: Link, { audioTrack, subtitleTrack }: TrackChoice): string[] {
   const formatOption = (name: string, kind: string, id?: string): string[] => {
-    const ids = fileTracks.filter((listed) => tracks.some((track) => track.id === listed && track.kind === kind));
+    const ids = fileTracks.filter((listed) => listed.startsWith(`${kind}-`));
     if (id === undefined) {
       return ids.length > 0 && kind === "subtitles" ? [`--${name}=no`] : [];
     }
