@@ -2,6 +2,9 @@
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from threading import Thread
+from types import SimpleNamespace
 from urllib.parse import urljoin
 
 import pytest
@@ -79,3 +82,20 @@ def test_host_that_has_failed_is_used_when_all_others_have_failed_too(kept_film)
         host.stop()
         assert [send_request("GET", url).status_code for _ in range(6)] == [200] * 6
         host.start()
+
+
+def test_playlist_that_one_host_refuses_comes_from_another(environment, host, film_id):
+    class Refusal(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_error(503)
+
+    address = find_free_address()
+    url = open_link(host, film_id, plain=True)["playlist_url"].replace(host.address, address)
+    with HTTPServer(("127.0.0.1", 0), Refusal) as server:
+        Thread(target=server.serve_forever, daemon=True).start()
+        start_nginx(
+            environment, address, SimpleNamespace(address=f"127.0.0.1:{server.server_port}"), host, has_tls=False
+        )
+        statuses = [send_request("GET", url).status_code for _ in range(2)]
+        server.shutdown()
+    assert statuses == [200, 200]
