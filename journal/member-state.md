@@ -33,6 +33,8 @@ lost a confirmed device with that host's disk while the two others were still dr
 
 ## Finding a shard after the fleet has changed
 
+[Fixed replica sets](member-replica-sets.md) have since replaced this, and the single copy above.
+
 When 12 hosts become 24, one shard in eight has three new hosts. A majority read would then say that a member has no position and that a URL does not exist.
 
 | Option | Why not |

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import combinations
+from itertools import combinations, product
 
 from audit.checker.durability import DISK_REPLACEMENTS
 from audit.checker.history import History, Violation
@@ -12,52 +12,37 @@ from audit.records import Json
 # From a host's return until the others call it again, and from the loss of a disk until its shards have new copies.
 RECONNECTION_S = 5
 REPAIR_S = 20
-WRITE_TIMEOUT_S = 3
-
-
-def find_only_host(history: History, write_time: float) -> tuple[str | None, float]:
-    """Return the one host that was not stopped or retiring at write_time, if any, and when the first other returned."""
-    # A host learns of another's return only through etcd.
-    faults = history.list_faults(write_time - RECONNECTION_S, write_time)
-    start = min([write_time, *(fault["start"] for fault in faults if fault["kind"] == "etcd")]) - RECONNECTION_S
-    faults = history.list_faults(start, write_time + WRITE_TIMEOUT_S)
-    return_times = {fault["host"]: fault["time"] for fault in faults if fault["kind"] in ("terminate", "retire")}
-    hosts = {record["host"] for record in history.list_records("host")} - return_times.keys()
-    return (hosts.pop(), min(return_times.values())) if len(hosts) == 1 and return_times else (None, 0)
 
 
 def may_be_lost(history: History, write_time: float, read: Json) -> bool:
-    """Return whether all copies of what was written at write_time can have been missing, during read or for good."""
+    """Return whether two disks can have lost what was written at write_time, or an old one can have hidden it."""
     sites = {
         record["host"]: record["host"] if record["site"] is None else record["site"]
         for record in history.list_records("host")
     }
     retirements = {(record["host"], round(record["time"])) for record in history.list_records("retired")}
-    absent_sites, losses = set(), []
-    for fault in history.list_faults(write_time - RECONNECTION_S, read["time"]):
-        is_retired = any((fault.get("host"), round(fault["start"]) - offset_s) in retirements for offset_s in (0, 1))
-        is_loss = fault["kind"] in DISK_REPLACEMENTS and not is_retired
-        losses += [fault] if is_loss else []
-        if fault["time"] + (REPAIR_S if is_loss else RECONNECTION_S) < read["start"]:
-            continue
-        if fault["kind"] == "partition":
-            # One of three sites must refuse when it is alone. Hosts without a label cannot know that they are.
-            if "hosts" not in fault or (read["host"] in fault["hosts"] and sites[read["host"]] == read["host"]):
-                return True
-            absent_sites |= {sites[host] for host in fault["hosts"]}
-        if fault["kind"] in (*OUTAGE_FAULTS, "slow_cpu"):
-            absent_sites.add(sites[fault["host"]])
-    only_host, return_time = find_only_host(history, write_time)
-    if only_host and (
-        sites[only_host] in absent_sites
-        or any(loss["host"] == only_host and loss["start"] < return_time + REPAIR_S for loss in losses)
-    ):
-        return True
-    return len(absent_sites) > 1 or any(
-        sites[first["host"]] != sites[second["host"]]
-        and max(first["start"], second["start"]) < min(first["time"], second["time"]) + REPAIR_S
-        for first, second in combinations(losses, 2)
-    )
+    faults = history.list_faults(write_time - RECONNECTION_S, read["time"])
+    losses = [
+        fault
+        for fault in faults
+        if fault["kind"] in DISK_REPLACEMENTS
+        and not any((fault["host"], round(fault["start"]) - offset_s) in retirements for offset_s in (0, 1))
+    ]
+
+    def is_in_other_site(fault: Json, loss: Json) -> bool:
+        return bool(fault["kind"] == "partition" or sites[fault["host"]] != sites[loss["host"]])
+
+    def is_before_repair(fault: Json, loss: Json) -> bool:
+        return bool(max(fault["start"], loss["start"]) < min(fault["time"], loss["time"]) + REPAIR_S)
+
+    # A host cannot tell that its disk is an old one until it has heard from both other replicas.
+    absences = [
+        fault
+        for fault in faults
+        if fault["kind"] in (*OUTAGE_FAULTS, "slow_cpu", "partition") and read["start"] < fault["time"] + RECONNECTION_S
+    ]
+    pairs = [*combinations(losses, 2), *product(absences, [loss for loss in losses if loss["kind"] == "old_disk"])]
+    return any(is_in_other_site(fault, loss) and is_before_repair(fault, loss) for fault, loss in pairs)
 
 
 def list_restored_requests(history: History, *kinds: str) -> list[Json]:

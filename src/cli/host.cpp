@@ -91,7 +91,8 @@ HostInfo describe_local_host(const Config& config, const HostPort& bound_address
           .interface_addresses = list_interface_addresses(bound_address),
           .site = config.cluster.site,
           .rack = config.cluster.rack,
-          .quota_bytes = config.store.quota_bytes};
+          .quota_bytes = config.store.quota_bytes,
+          .has_replica_sets = true};
 }
 
 ClusterOptions make_cluster_options(const Config& config) {
@@ -321,7 +322,7 @@ class Host {
   FilmScanner scanner_{
       {rpc_, membership_, catalogue_, segments_, library_, std::bind_front(&Coordination::has_viewers, &coordination_)},
       config_.encoder.scan_delay};
-  MemberStore members_{rpc_, cluster_.get_host_directory(), StateFiles(storage_.get_disk(), directory_)};
+  MemberStore members_{rpc_, cluster_, StateFiles(storage_.get_disk(), directory_)};
   Handover handover_{rpc_,
                      cluster_,
                      source_manager_.get_copy_handover(),

@@ -38,6 +38,8 @@ struct HostInfo {
   std::string slow_resource;
   /// An operator has retired the host, so the fleet shrinks when it leaves. It implies `is_draining`.
   bool is_retiring = false;
+  /// The host keeps members' state in replica sets. Release 0.4.0 registers without it.
+  bool has_replica_sets = false;
 
   bool is_labelled() const { return !site.empty() || !rack.empty(); }
   /// Whether films, runs and viewers go to other hosts while there are any.
@@ -47,7 +49,7 @@ struct HostInfo {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostInfo, id, public_url, profile, is_draining, is_sick, fleet_version,
                                                 interface_addresses, is_new, site, rack, quota_bytes, slow_resource,
-                                                is_retiring)
+                                                is_retiring, has_replica_sets)
 
 /// An empty predicate accepts every host.
 using HostPredicate = std::function<bool(const HostInfo&)>;

@@ -277,6 +277,12 @@ std::optional<std::string> Cluster::find_fleet_id() const {
   return catalogue.is_fleet_id_established() ? std::optional(catalogue.get_replica().get_fleet_id()) : std::nullopt;
 }
 
+bool Cluster::uses_etcd() const { return parts_->etcd != nullptr; }
+
+bool Cluster::is_retired(const HostId& host) const {
+  return parts_->membership && parts_->membership->get_roster().find_state(host) == HostState::retired;
+}
+
 Rpc& Cluster::get_film_rpc() { return parts_->film_rpc; }
 
 Membership& Cluster::get_membership() { return parts_->hosts; }

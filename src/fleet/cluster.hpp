@@ -60,6 +60,9 @@ class Cluster {
 
   /// Returns nullopt until this process has read the fleet's id from etcd, or runs alone and has started.
   std::optional<std::string> find_fleet_id() const;
+  bool uses_etcd() const;
+  /// Returns whether an operator has retired or forgotten `host`, according to this host's copy of the roster.
+  bool is_retired(const HostId& host) const;
 
   /// Returns the Rpc for work on films. Other hosts call this one from its registration on, when it would find neither
   /// a film's torrent, nor its index, nor its copies. So these methods wait until the directory has the fleet's hosts.

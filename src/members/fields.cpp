@@ -1,6 +1,7 @@
 #include "members/fields.hpp"
 
 #include <charconv>
+#include <set>
 
 #include "core/error.hpp"
 #include "core/hash.hpp"
@@ -24,8 +25,6 @@ std::string_view take_until(std::string_view& text, char separator) {
 int get_member_shard(std::string_view key) {
   return static_cast<int>(compute_checksum(key.substr(0, key.find('/'))) % member_shard_count);
 }
-
-std::string get_shard_placement_key(int shard) { return fmt::format("members-{}", shard); }
 
 std::string encode_fields(const Fields& fields) {
   std::string text;
@@ -54,6 +53,21 @@ Fields decode_fields(std::string_view text, std::size_t prefix_size) {
     }
   }
   return fields;
+}
+
+Fields join_texts(const std::vector<Bytes>& texts, std::size_t prefix_size) {
+  Fields joined;
+  std::set<std::string_view> decoded;
+  for (const Bytes& text : texts) {
+    if (decoded.insert(text.view()).second) {
+      Fields fields = decode_fields(text.view(), prefix_size);
+      if (joined.empty()) {
+        joined.swap(fields);
+      }
+      join_maps(joined, fields);
+    }
+  }
+  return joined;
 }
 
 std::string_view select_lines(std::string_view text, std::string_view prefix) {

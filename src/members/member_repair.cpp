@@ -1,121 +1,124 @@
 #include "members/member_repair.hpp"
 
-#include <ranges>
-
-#include "members/member_hosts.hpp"
-#include "members/member_protocol.hpp"
-
 namespace playhead {
 namespace {
 
-constexpr Duration check_interval = 2s;
+constexpr Duration check_interval = 1s;
+constexpr Duration retry_interval = 5s;
 constexpr Duration comparison_interval = 1min;
-constexpr Duration call_timeout = 20s;
-constexpr std::size_t batch_size = 64;
-constexpr std::size_t handed_over_copy_count = 2;
 
 }  // namespace
 
-MemberRepair::MemberRepair(EventLoop& loop, HostDirectory& hosts, MemberShards& shards)
-    : loop_(loop), hosts_(hosts), shards_(shards), fleet_changes_(hosts.subscribe([this] { needs_repair_ = true; })) {
-  loop.supervise("members.repair_shards", [this] { return repair_periodically(); });
+MemberRepair::MemberRepair(const MemberContext& context, MemberShards& shards, GroupMover& mover)
+    : context_(context), shards_(shards), mover_(mover) {
+  context.loop.supervise("members.repair_groups", [this] { return repair_periodically(); });
 }
 
-Task<std::int64_t> MemberRepair::hand_over_shards() {
-  std::map<int, Replicas> replicas;
-  for (const int shard : co_await shards_.list_shards()) {
-    replicas[shard] = find_replicas(shard, handed_over_copy_count);
+MemberRepair::Situation MemberRepair::get_situation(int group) const {
+  std::map<HostId, std::int64_t> incarnations;
+  for (const Replica& peer : list_reachable_peers(group)) {
+    incarnations[peer.host] = context_.hosts.get_incarnation(peer.host);
   }
-  // A fleet whose hosts all stop keeps its copies where they are.
-  std::erase_if(replicas, [](const auto& entry) { return entry.second.empty(); });
-  const std::map<int, std::uint64_t> sent = co_await send_shards(replicas, TrafficClass::bulk);
-  co_return std::ssize(replicas) - std::ssize(sent);
+  return {context_.table.get_set(group).nonce, context_.table.get_disk_id(), incarnations};
 }
 
-MemberRepair::Replicas MemberRepair::find_replicas(int shard, std::size_t count) const {
-  Replicas replicas;
-  for (const HostId& host : rank_reachable_member_hosts(hosts_, shard, count)) {
-    if (!hosts_.get_hosts().at(host).is_draining) {
-      replicas[host] = hosts_.is_local(host) ? 0 : hosts_.get_incarnation(host);
-    }
+std::vector<Replica> MemberRepair::list_reachable_peers(int group) const {
+  std::vector<Replica> peers = context_.table.get_set(group).replicas;
+  std::erase_if(peers, [this](const Replica& replica) {
+    return context_.hosts.is_local(replica.host) || !context_.hosts.is_reachable(replica.host);
+  });
+  return peers;
+}
+
+Task<bool> MemberRepair::push_to_replica(int group, ReplicaSet set, Replica target) {
+  const Replica source{context_.hosts.get_local_host().id, context_.table.get_disk_id()};
+  return context_.replica.request_copy(
+      std::move(target), {.group = group, .set = std::move(set), .sources = {source}, .required_source_count = 1});
+}
+
+Task<std::size_t> MemberRepair::push_group(int group) {
+  const ReplicaSet set = context_.table.get_set(group);
+  std::size_t copy_count = 0;
+  for (const Replica& peer : list_reachable_peers(group)) {
+    copy_count += co_await push_to_replica(group, set, peer) ? 1 : 0;
   }
-  return replicas;
+  co_return copy_count;
 }
 
 Task<> MemberRepair::repair_periodically() {
-  for (TimePoint comparison_time = loop_.now() + comparison_interval;;) {
-    co_await loop_.sleep_for(check_interval);
-    if (loop_.now() >= comparison_time) {
-      comparison_time = loop_.now() + comparison_interval;
-      repaired_.clear();
-      needs_repair_ = true;
-    }
-    if (!std::exchange(needs_repair_, false) || hosts_.get_local_host().is_draining) {
-      continue;
-    }
-    std::map<int, Replicas> replicas;
-    for (const int shard : co_await shards_.list_shards()) {
-      if (Replicas current = find_replicas(shard, member_replica_count); current != repaired_[shard]) {
-        replicas[shard] = std::move(current);
+  EventLoop& loop = context_.loop;
+  while (true) {
+    co_await loop.sleep_for(check_interval);
+    for (int group = 0; group < context_.table.get_group_count(); ++group) {
+      Repair& repair = repairs_[group];
+      const Situation situation = get_situation(group);
+      if (context_.table.get_set(group).epoch == 0 ||
+          (situation == repair.situation && loop.now() < repair.next_time)) {
+        continue;
       }
-    }
-    for (const auto& [shard, digest] : co_await send_shards(replicas, TrafficClass::background)) {
-      const Replicas& holders = repaired_[shard] = replicas.at(shard);
-      if (holders.size() == member_replica_count && !holders.contains(hosts_.get_local_host().id) &&
-          holders == find_replicas(shard, member_replica_count)) {
-        co_await shards_.remove_shard(shard, digest);
+      const bool has_changed = std::exchange(repair.situation, situation) != situation;
+      repair.next_time = loop.now() + retry_interval;
+      try {
+        const bool has_data = !(co_await shards_.list_shards(context_.table.get_shard_range(group))).empty();
+        bool is_done = true;
+        if (!context_.table.is_replica(group)) {
+          is_done = !has_data || co_await hand_over_group(group);
+        } else if (has_data || has_changed || repair.has_failed) {
+          is_done = co_await synchronize_group(group);
+        }
+        repair.has_failed = !is_done;
+        repair.next_time = loop.now() + (is_done ? comparison_interval : retry_interval);
+      } catch (const std::runtime_error& exception) {
+        repair.has_failed = true;
+        log_warning("member_group_not_repaired", {{"group", group}, {"reason", exception.what()}});
       }
     }
   }
 }
 
-Task<std::map<int, std::uint64_t>> MemberRepair::send_shards(const std::map<int, Replicas>& replicas,
-                                                             TrafficClass traffic) {
-  std::map<int, std::uint64_t> digests;
-  std::map<HostId, std::vector<std::map<int, std::uint64_t>>> batches;
-  for (const auto& [shard, hosts] : replicas) {
-    try {
-      const std::uint64_t digest = co_await shards_.compute_digest(shard);
-      digests[shard] = digest;
-    } catch (const std::runtime_error& exception) {
-      log_warning("member_shard_not_read", {{"shard", shard}, {"reason", exception.what()}});
+Task<bool> MemberRepair::synchronize_group(int group) {
+  handed_over_groups_.erase(group);
+  const ReplicaSet set = context_.table.get_set(group);
+  const std::vector<Replica> peers = list_reachable_peers(group);
+  std::size_t pulled_count = 0;
+  bool has_pushed = true;
+  for (const Replica& peer : peers) {
+    const std::optional<GroupDigests> listed = co_await context_.replica.pull_group(group, peer);
+    if (!listed || context_.table.get_set(group) != set) {
       continue;
     }
-    for (const HostId& host : std::views::keys(hosts)) {
-      auto& host_batches = batches[host];
-      if (host_batches.empty() || host_batches.back().size() == batch_size) {
-        host_batches.emplace_back();
-      }
-      host_batches.back().emplace(shard, digests.at(shard));
+    if (listed->disk_id != peer.disk_id || listed->state.accepted) {
+      mover_.request_move(group);
+      continue;
+    }
+    ++pulled_count;
+    if (co_await context_.replica.compute_digests(group) != listed->digests) {
+      has_pushed = co_await push_to_replica(group, set, peer) && has_pushed;
     }
   }
-  batches.erase(hosts_.get_local_host().id);
-  for (const auto& [host, host_batches] : batches) {
-    for (const auto& batch : host_batches) {
-      for (const int shard : co_await send_batch(host, batch, traffic)) {
-        digests.erase(shard);
-      }
-    }
+  if (pulled_count + 1 == set.replicas.size()) {
+    context_.replica.mark_caught_up(group);
   }
-  co_return digests;
+  co_return pulled_count == peers.size() && has_pushed;
 }
 
-Task<std::vector<int>> MemberRepair::send_batch(HostId host, std::map<int, std::uint64_t> digests,
-                                                TrafficClass traffic) {
-  const auto differing = co_await hosts_.try_call(host, compare_shards_method, digests, {call_timeout});
-  if (!differing) {
-    const auto shards = std::views::keys(digests);
-    co_return std::vector(shards.begin(), shards.end());
+Task<bool> MemberRepair::hand_over_group(int group) {
+  const ReplicaSet set = context_.table.get_set(group);
+  const ShardDigests digests = co_await context_.replica.compute_digests(group);
+  const std::size_t copy_count = co_await push_group(group);
+  const auto is_unchanged = [&] { return context_.table.get_set(group) == set && !context_.table.is_replica(group); };
+  if (is_unchanged() && copy_count >= set.get_write_quorum()) {
+    handed_over_groups_.insert(group);
   }
-  std::vector<int> unsent;
-  for (const int shard : *differing) {
-    const MemberShards::Content content = co_await shards_.read_fields(shard, "");
-    const WithPayload<FieldUpdate> update{{shard, content.is_established}, content.text};
-    if (!co_await hosts_.try_call(host, join_fields_method, update, {.timeout = call_timeout, .traffic = traffic})) {
-      unsent.push_back(shard);
+  if (copy_count == set.replicas.size()) {
+    const std::function<bool()> is_unneeded = [&] {
+      return is_unchanged() && !context_.table.get_state(group).is_reserved;
+    };
+    for (const auto& [shard, digest] : digests) {
+      co_await shards_.remove_shard(shard, digest, is_unneeded);
     }
   }
-  co_return unsent;
+  co_return copy_count == list_reachable_peers(group).size();
 }
 
 }  // namespace playhead

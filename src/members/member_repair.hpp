@@ -1,37 +1,43 @@
 #pragma once
 
-#include "cluster/membership/host_directory.hpp"
-#include "members/member_shards.hpp"
+#include "members/group_mover.hpp"
 
 namespace playhead {
 
-/// Sends each of this host's shards to those of its replica hosts whose copies differ: seconds after they have changed,
-/// and otherwise once a minute. A shard that belongs elsewhere is deleted once all of them have its fields.
+/// Joins the copies of a group's replicas: seconds after a replica has changed or returned, and otherwise once a
+/// minute. Shards of a group of which this host is no replica are sent to the replicas, and deleted once all of them
+/// have them.
 class MemberRepair {
  public:
-  MemberRepair(EventLoop& loop, HostDirectory& hosts, MemberShards& shards);
+  MemberRepair(const MemberContext& context, MemberShards& shards, GroupMover& mover);
 
-  /// For a draining host. Returns the number of its shards that are not yet on two other hosts, after one attempt.
-  Task<std::int64_t> hand_over_shards();
+  /// Sends this host's shards of the group to its other replicas. Returns how many of those have them now.
+  Task<std::size_t> push_group(int group);
+  /// For a group of which this host is no replica: returns whether a write quorum has all of this host's shards.
+  bool is_handed_over(int group) const { return handed_over_groups_.contains(group); }
 
  private:
-  /// Each host with its incarnation.
-  using Replicas = std::map<HostId, std::int64_t>;
+  /// A set's nonce, this host's disk id, and the incarnation of each other replica that is reachable.
+  using Situation = std::tuple<std::int64_t, DiskId, std::map<HostId, std::int64_t>>;
+  struct Repair {
+    Situation situation;
+    TimePoint next_time = TimePoint::min();
+    bool has_failed = false;
+  };
 
-  Replicas find_replicas(int shard, std::size_t count) const;
+  Situation get_situation(int group) const;
+  std::vector<Replica> list_reachable_peers(int group) const;
+  Task<bool> push_to_replica(int group, ReplicaSet set, Replica target);
   Task<> repair_periodically();
-  /// Returns the shards of `replicas` that all their hosts now have, with the digests from before the transfer.
-  Task<std::map<int, std::uint64_t>> send_shards(const std::map<int, Replicas>& replicas, TrafficClass traffic);
-  /// Returns the shards of `digests` that `host` may still lack.
-  Task<std::vector<int>> send_batch(HostId host, std::map<int, std::uint64_t> digests, TrafficClass traffic);
+  /// Both return false if a reachable host has failed.
+  Task<bool> synchronize_group(int group);
+  Task<bool> hand_over_group(int group);
 
-  EventLoop& loop_;
-  HostDirectory& hosts_;
+  MemberContext context_;
   MemberShards& shards_;
-  /// The hosts that each shard has been sent to in the current minute.
-  std::map<int, Replicas> repaired_;
-  bool needs_repair_ = true;
-  Subscription fleet_changes_;
+  GroupMover& mover_;
+  std::map<int, Repair> repairs_;
+  std::set<int> handed_over_groups_;
 };
 
 }  // namespace playhead

@@ -11,12 +11,14 @@ namespace {
 constexpr const char* directory_name = "members";
 constexpr const char* journal_name = "members/journal";
 constexpr Duration min_journal_save_interval = 100ms;
+/// More than a member's write has. Only a repair of the previous release has further keys, and ignores the reply.
+constexpr std::size_t max_checked_key_count = 8;
 constexpr Duration write_back_delay = 1min;
 constexpr Duration write_back_check_interval = 10s;
 
 std::string get_file_name(int shard) { return fmt::format("{}/{:04}", directory_name, shard); }
 
-std::string join_text(std::string_view text, const Fields& fields) {
+std::string join_into_text(std::string_view text, const Fields& fields) {
   Fields joined = decode_fields(text);
   join_maps(joined, fields);
   return encode_fields(joined);
@@ -24,7 +26,8 @@ std::string join_text(std::string_view text, const Fields& fields) {
 
 }  // namespace
 
-MemberShards::MemberShards(EventLoop& loop, StateFiles files) : loop_(loop), files_(std::move(files)) {
+MemberShards::MemberShards(EventLoop& loop, StateFiles files, DamageHandler on_damage)
+    : loop_(loop), files_(std::move(files)), on_damage_(std::move(on_damage)) {
   loop.supervise("members.write_back", [this] { return write_back_periodically(); });
 }
 
@@ -41,29 +44,46 @@ Task<MemberShards::Content> MemberShards::read_fields(int shard, std::string pre
   if (!stored_shards_.contains(shard)) {
     co_return Content{Bytes(encode_fields(recent))};
   }
-  const Content content = co_await run_blocking(loop_, [&] {
-    const std::optional<Bytes> file = read_file(get_file_name(shard));
+  const auto select_content = [&](const std::optional<Bytes>& file) {
     const std::string_view lines = file ? select_lines(file->view(), prefix) : "";
-    return Content{Bytes(recent.empty() ? std::string(lines) : join_text(lines, recent)), file.has_value()};
-  });
-  if (!content.is_established) {
-    digests_.erase(shard);
+    return Content{Bytes(recent.empty() ? std::string(lines) : join_into_text(lines, recent)), file.has_value()};
+  };
+  const Content content =
+      co_await run_blocking(loop_, [&] { return select_content(files_.read_file_or_throw(get_file_name(shard))); });
+  if (content.is_established) {
+    co_return content;
   }
-  co_return content;
+  const Subscription lock = co_await file_lock_.acquire();
+  co_return select_content(co_await read_or_discard_file(shard));
 }
 
-Task<> MemberShards::join_fields(int shard, Fields fields) {
+Task<Timestamp> MemberShards::join_text(int shard, Bytes text, bool is_whole_shard) {
+  if (is_whole_shard) {
+    co_await join_into_file(shard, text);
+    co_return 0;
+  }
   co_await load_once();
-  add_to_journal(shard, fields);
+  const Fields fields = decode_fields(text.view());
+  if (!fields.empty()) {
+    add_to_journal(shard, fields);
+  }
   co_await save_journal();
+  Timestamp latest = 0;
+  for (const auto& [key, field] : fields | std::views::take(max_checked_key_count)) {
+    const Content content = co_await read_fields(shard, key);
+    const Register<std::string> stored = decode_fields(content.text.view())[key];
+    const bool has_lost_tie = stored.written_at == field.written_at && stored.value != field.value;
+    latest = std::max(latest, stored.written_at + (has_lost_tie ? 1 : 0));
+  }
+  co_return latest;
 }
 
 Task<> MemberShards::join_into_file(int shard, Bytes text) {
   co_await load_once();
   const Subscription lock = co_await file_lock_.acquire();
+  const std::optional<Bytes> file = co_await read_or_discard_file(shard);
   co_await run_blocking(loop_, [&] {
-    const std::optional<Bytes> file = read_file_for_update(get_file_name(shard));
-    std::string joined = join_text(file ? file->view() : "", decode_fields(text.view()));
+    std::string joined = join_into_text(file ? file->view() : "", decode_fields(text.view()));
     if (!file || joined != file->view()) {
       files_.write_file(get_file_name(shard), Bytes(std::move(joined)));
     }
@@ -72,10 +92,11 @@ Task<> MemberShards::join_into_file(int shard, Bytes text) {
   digests_.erase(shard);
 }
 
-Task<std::set<int>> MemberShards::list_shards() {
+Task<std::set<int>> MemberShards::list_shards(std::pair<int, int> range) {
   co_await load_once();
-  std::set<int> shards = stored_shards_;
-  std::ranges::copy(std::views::keys(journal_), std::inserter(shards, shards.end()));
+  std::set<int> shards(stored_shards_.lower_bound(range.first), stored_shards_.lower_bound(range.second));
+  const std::ranges::subrange recent(journal_.lower_bound(range.first), journal_.lower_bound(range.second));
+  std::ranges::copy(std::views::keys(recent), std::inserter(shards, shards.end()));
   co_return shards;
 }
 
@@ -88,12 +109,14 @@ Task<std::uint64_t> MemberShards::compute_digest(int shard) {
   co_return **digest;
 }
 
-Task<> MemberShards::remove_shard(int shard, std::uint64_t digest) {
+Task<> MemberShards::remove_shard(int shard, std::uint64_t digest, std::function<bool()> is_unneeded) {
+  // Computing a digest may need the lock. Any change of the shard erases the cached one.
+  co_await compute_digest(shard);
   const Subscription lock = co_await file_lock_.acquire();
-  if (co_await compute_digest(shard) == digest && !journal_.contains(shard)) {
-    co_await run_blocking(loop_, [&] { files_.remove_file(get_file_name(shard)); });
+  if (digests_.contains(shard) && *digests_.at(shard) == digest && !journal_.contains(shard) && is_unneeded()) {
     stored_shards_.erase(shard);
     digests_.erase(shard);
+    co_await run_blocking(loop_, [&] { files_.remove_file(get_file_name(shard)); });
   }
 }
 
@@ -106,6 +129,7 @@ Task<> MemberShards::load_once() {
     co_return;
   }
   std::set<int> shards;
+  bool is_journal_damaged = false;
   const Fields fields = co_await run_blocking(loop_, [&] {
     if (!files_.has_file(directory_name)) {
       return Fields();
@@ -116,8 +140,13 @@ Task<> MemberShards::load_once() {
         shards.insert(std::stoi(name));
       }
     }
-    return decode_fields(read_file_for_update(journal_name).value_or(Bytes()).view());
+    const std::optional<Bytes> journal = files_.read_file_or_throw(journal_name);
+    is_journal_damaged = !journal && files_.has_file(journal_name);
+    return decode_fields(journal.value_or(Bytes()).view());
   });
+  if (is_journal_damaged) {
+    co_await discard_file(std::nullopt);
+  }
   stored_shards_ = std::move(shards);
   for (const auto& field : fields) {
     add_to_journal(get_member_shard(field.first), {field});
@@ -181,20 +210,26 @@ Task<> MemberShards::write_back_periodically() {
   }
 }
 
-std::optional<Bytes> MemberShards::read_file(const std::string& name) const {
-  std::optional<Bytes> content = files_.read_file_or_throw(name);
-  if (!content && files_.has_file(name)) {
-    log_error("member_state_damaged", {{"file", name}});
-  }
-  return content;
+Task<> MemberShards::discard_file(std::optional<int> shard) {
+  const std::string name = shard ? get_file_name(*shard) : journal_name;
+  log_error("member_state_damaged", {{"file", name}});
+  co_await on_damage_(shard);
+  co_await run_blocking(loop_, [&] {
+    if (files_.has_file(name)) {
+      get_system_disk().rename(files_.get_path(name), files_.get_path(name + ".damaged"));
+    }
+  });
 }
 
-std::optional<Bytes> MemberShards::read_file_for_update(const std::string& name) const {
-  std::optional<Bytes> content = read_file(name);
-  if (!content && files_.has_file(name)) {
-    get_system_disk().rename(files_.get_path(name), files_.get_path(name + ".damaged"));
+Task<std::optional<Bytes>> MemberShards::read_or_discard_file(int shard) {
+  const std::string name = get_file_name(shard);
+  const std::optional<Bytes> file = co_await run_blocking(loop_, [&] { return files_.read_file_or_throw(name); });
+  if (!file && stored_shards_.contains(shard)) {
+    co_await discard_file(shard);
+    stored_shards_.erase(shard);
+    digests_.erase(shard);
   }
-  return content;
+  co_return file;
 }
 
 }  // namespace playhead

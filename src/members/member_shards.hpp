@@ -15,24 +15,32 @@ class MemberShards {
   struct Content {
     /// A result of encode_fields().
     Bytes text;
-    /// The shard has an intact file. It gets one from another host's file, or a minute after its first write, by when
-    /// its previous hosts have sent theirs. Until then the copy may lack old fields.
+    /// The shard has an intact file. Only the calls of the previous release use this.
     bool is_established = false;
   };
 
-  MemberShards(EventLoop& loop, StateFiles files);
+  /// Gets the shard, or nullopt for the journal.
+  using DamageHandler = std::function<Task<>(std::optional<int>)>;
+
+  /// A file that is damaged or has vanished counts as empty only once `on_damage` has returned.
+  MemberShards(EventLoop& loop, StateFiles files, DamageHandler on_damage);
 
   /// Returns the fields whose keys begin with `prefix`.
   Task<Content> read_fields(int shard, std::string prefix);
-  /// Both return once `fields` is durable. The second writes the shard's file.
-  Task<> join_fields(int shard, Fields fields);
+  /// Returns once `text` is durable: in the shard's file if `is_whole_shard`, and otherwise in the journal. In that
+  /// case, the result is greater than the timestamps of `text` if and only if stored fields hide some of it, and then
+  /// at least as great as theirs.
+  Task<Timestamp> join_text(int shard, Bytes text, bool is_whole_shard);
   Task<> join_into_file(int shard, Bytes text);
+  /// Returns once all fields that a read has returned are durable.
+  Task<> save_journal();
 
-  Task<std::set<int>> list_shards();
+  /// `range` is the first shard, and the one after the last.
+  Task<std::set<int>> list_shards(std::pair<int, int> range = {0, member_shard_count});
   /// Returns the checksum of the shard's whole text.
   Task<std::uint64_t> compute_digest(int shard);
-  /// Deletes the shard, unless its digest differs from `digest` or it has fields in the journal.
-  Task<> remove_shard(int shard, std::uint64_t digest);
+  /// Deletes the shard if its digest is `digest`, it has no fields in the journal, and `is_unneeded` still holds.
+  Task<> remove_shard(int shard, std::uint64_t digest, std::function<bool()> is_unneeded);
 
  private:
   struct JournalEntry {
@@ -42,15 +50,15 @@ class MemberShards {
 
   Task<> load_once();
   void add_to_journal(int shard, const Fields& fields);
-  Task<> save_journal();
   Task<> write_back_periodically();
-  /// Blocks. Returns nullopt if the file is missing or damaged.
-  std::optional<Bytes> read_file(const std::string& name) const;
-  /// Blocks. A damaged file is renamed, because it may be the only copy.
-  std::optional<Bytes> read_file_for_update(const std::string& name) const;
+  /// Calls `on_damage_`, and renames the file, because it may be the only copy.
+  Task<> discard_file(std::optional<int> shard);
+  /// Returns the shard's file, which is discarded if it is damaged. The caller must hold `file_lock_`.
+  Task<std::optional<Bytes>> read_or_discard_file(int shard);
 
   EventLoop& loop_;
   StateFiles files_;
+  DamageHandler on_damage_;
   bool is_loaded_ = false;
   std::set<int> stored_shards_;
   std::map<int, JournalEntry> journal_;

@@ -21,6 +21,7 @@ TOKEN = {"member": "m", "issue_start": 90, "issue_end": 90, "viewer": None}
 DEVICE = TOKEN | {"device": "tv", "device_start": 91, "kind": "device_probe"}
 REMOVAL = make_request(100, kind="revoke", revoked_device="tv")
 SITES = [make_record("host", 1, host=host, encoder_budget=3, site=site) for site, host in enumerate("abc")]
+ABSENCE = make_fault(190.5, host="c")
 STREAM_LIMIT = {"status": 410, "reply": {"reason": "stream_limit"}}
 
 
@@ -124,6 +125,13 @@ def make_upload(hosts="ab", second_output="film", failure=None):
         ("confirmed_position_lost", make_stale_read(*make_stops("ac"))),
         ("confirmed_position_lost", make_stale_read(*make_stops("a"), *make_disk_losses(110))),
         ("confirmed_position_lost", make_stale_read(*make_stops("ac"), *make_disk_losses(130))),
+        ("confirmed_position_lost", make_stale_read(make_fault(190.5, kind="partition", hosts=["a"]))),
+        ("confirmed_position_lost", make_stale_read(make_fault(190.5, host="b"), make_fault(190.5, host="c"))),
+        ("confirmed_position_lost", make_stale_read(*make_stops("ac"), *make_disk_losses(110))),
+        ("confirmed_position_lost", make_stale_read(*make_stops("ac"), make_fault(190.5, host="b"))),
+        ("confirmed_position_lost", make_stale_read(make_fault(185, kind="empty_disk", host="b"), ABSENCE)),
+        ("confirmed_position_lost", make_stale_read(make_fault(120, kind="old_disk", host="b"), ABSENCE)),
+        ("refusal_not_retryable", [make_request(190, status=404, **DEVICE), make_fault(190.5, host="b"), ABSENCE]),
         ("revoked_access_served", make_removal_before_outages("old_disk", "old_disk", probe_time=106)),
         ("revoked_access_served", make_removal_before_outages("old_disk", "old_disk", "kill")),
         ("revoked_access_served", make_removal_before_outages("old_disk", "old_disk", "empty_disk", status=200)),
@@ -158,15 +166,12 @@ def test_removal_of_a_device_must_not_end_another():
     [
         make_stale_read(status=0, failure="TimeoutError"),
         make_stale_read(*make_disk_losses(110, 112)),
-        make_stale_read(make_fault(190.5, kind="partition", hosts=["a"])),
-        make_stale_read(make_fault(190.5, host="b"), make_fault(190.5, host="c")),
+        make_stale_read(make_fault(185, kind="old_disk", host="b"), ABSENCE),
         [make_write(100, 1, **REFUSAL), make_read(101, 0), make_read(102, 1)],
         [REMOVAL, make_request(104, **DEVICE), make_request(106, status=401, **DEVICE)],
         make_removal_in_minority(202),
         make_removal_before_outages("old_disk", "old_disk", "kill", probe_time=109),
         make_removal_before_outages("old_disk", "old_disk", "empty_disk"),
-        make_stale_read(*make_stops("ac"), *make_disk_losses(110)),
-        make_stale_read(*make_stops("ac"), make_fault(190.5, host="b")),
         [make_pairing_step(100), make_pairing_step(101, status=404)],
         [make_pairing_step(100, status=404), make_fault(99.5)],
         make_streams(100, 105, 105, refused_index=0),

@@ -13,7 +13,6 @@ constexpr RpcMethod<NoMessage, std::vector<HostInfo>> list_hosts_method{"cluster
 constexpr Duration list_timeout = 2s;
 constexpr std::size_t max_former_host_count = 16;
 constexpr Duration former_host_lifetime = 24h;
-constexpr auto snapshot_name = "hosts";
 constexpr Duration initial_retry_delay = 500ms;
 constexpr Duration maximum_retry_delay = 2s;
 constexpr Duration departure_check_interval = 1s;
@@ -66,7 +65,7 @@ EtcdMembership::EtcdMembership(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirect
     return std::vector(infos.begin(), infos.end());
   });
   std::ranges::copy(std::views::keys(hosts.get_hosts()), std::inserter(unsaved_hosts_, unsaved_hosts_.end()));
-  if (const auto snapshot = files_.read_json(snapshot_name)) {
+  if (const auto snapshot = files_.read_json(hosts_snapshot_name)) {
     has_snapshot_file_ = true;
     epoch_ = snapshot->at("epoch");
     const HostId previous_id = snapshot->value("local_host", hosts_.get_local_host().id);
@@ -94,7 +93,7 @@ EtcdMembership::EtcdMembership(EventLoop& loop, Rpc& rpc, Etcd& etcd, HostDirect
     }
   } else {
     // An operator who moves a host to another fleet deletes the file.
-    if (!files_.has_file(snapshot_name)) {
+    if (!files_.has_file(hosts_snapshot_name)) {
       roster_.clear_entries();
     }
     hosts_.set_assumed_fleet_size(std::nullopt);
@@ -143,8 +142,8 @@ Task<bool> EtcdMembership::copy_hosts_from(HostId peer) {
 
 Task<> EtcdMembership::scrub_files() {
   const bool is_expected = has_snapshot_file_;
-  if (co_await run_blocking(loop_, [&] { return is_expected && files_.needs_rewrite(snapshot_name, true); })) {
-    log_warning("hosts_file_damaged", {{"path", files_.get_path(snapshot_name)}});
+  if (co_await run_blocking(loop_, [&] { return is_expected && files_.needs_rewrite(hosts_snapshot_name, true); })) {
+    log_warning("hosts_file_damaged", {{"path", files_.get_path(hosts_snapshot_name)}});
     request_save();
   }
   co_await roster_.get_map().get_copy().scrub_shards();
@@ -335,7 +334,7 @@ void EtcdMembership::write_snapshot(const std::map<HostId, std::optional<HostInf
   }
   text.back() = ']';
   text.push_back('}');
-  files_.write_file(snapshot_name, Bytes(std::move(text)));
+  files_.write_file(hosts_snapshot_name, Bytes(std::move(text)));
 }
 
 }  // namespace playhead

@@ -7,6 +7,8 @@
 
 namespace playhead {
 
+inline constexpr auto hosts_snapshot_name = "hosts";
+
 /// Keeps a HostDirectory equal to the registrations in etcd, and on disk for a restart while etcd is down.
 ///
 /// A missing registration counts only after etcd has been working for a whole lease, so an etcd that returns from an
@@ -40,6 +42,7 @@ class EtcdMembership {
   /// damaged.
   Task<> scrub_files();
   HostRegistration& get_registration() { return registration_; }
+  const HostRoster& get_roster() const { return roster_; }
   ReplicatedMap& get_roster_map() { return roster_.get_map(); }
 
  private:

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/lru_cache.hpp"
+#include "core/semaphore.hpp"
 #include "edge/access/tokens.hpp"
 #include "members/member_store.hpp"
 

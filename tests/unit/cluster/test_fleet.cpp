@@ -56,7 +56,8 @@ TestFleet::Host::Host(TestFleet& fleet, int number, Disk& disk, bool uses_etcd)
                .public_url = "http://" + rpc->get_local_host().value,
                .profile = fleet.profile,
                .fleet_version = fleet.fleet_version,
-               .site = fleet.get_site(number)},
+               .site = fleet.get_site(number),
+               .has_replica_sets = fleet.has_replica_sets && fleet.fleet_version == current_fleet_version},
               fleet.get_data_directory(number), fleet.cluster_options,
               uses_etcd ? fleet.configured_etcd->connect_client(loop) : nullptr) {}
 

@@ -88,6 +88,7 @@ class TestFleet {
   int site_count = 0;
   ProfileId profile{"profile"};
   int fleet_version = current_fleet_version;
+  bool has_replica_sets = true;
   StoreOptions store_options{.block_size = 1};
   ClusterOptions cluster_options;
   /// By sender, the number of replies whose payload is a segment.

@@ -34,8 +34,7 @@ void TestViewing::record_restate_token(const HttpResponse& response) {
 EdgeFleet::Host::Host(EdgeFleet& fleet, int number, TestFleet::Host& base)
     : loop(base.loop),
       owner(loop, fleet.owner),
-      members(*base.rpc, base.cluster.get_host_directory(),
-              StateFiles(base.storage.get_disk(), fleet.cluster.get_data_directory(number))),
+      members(*base.rpc, base.cluster, StateFiles(base.storage.get_disk(), fleet.cluster.get_data_directory(number))),
       edge({loop,
             *base.rpc,
             base.membership,

@@ -1,10 +1,9 @@
-#include "members/member_store.hpp"
-
 #include <fstream>
 #include <random>
 #include <ranges>
 
-#include "unit/cluster/test_fleet.hpp"
+#include "core/file.hpp"
+#include "member_fleet.hpp"
 
 namespace playhead {
 namespace {
@@ -13,95 +12,9 @@ using testing::Each;
 using testing::IsEmpty;
 using testing::SizeIs;
 
-/// Longer than the delay before a shard gets its file.
-constexpr Duration write_back_time = 75s;
-
 bool accept_field(std::string_view /*key*/, const Json& /*value*/) { return true; }
 
-class MemberStoreTest : public testing::Test, public TestFleet {
- public:
-  ~MemberStoreTest() override {
-    for (auto& [number, host] : hosts) {
-      host.loop.shut_down();
-    }
-  }
-
-  void add_store(int number) {
-    Host& host = get_host(number);
-    stores.try_emplace(number, *host.rpc, host.cluster.get_host_directory(),
-                       StateFiles(host.storage.get_disk(), get_data_directory(number)));
-  }
-  void grow_to(int count) {
-    start_hosts(count);
-    std::ranges::for_each(std::views::iota(0, count), [this](int number) { add_store(number); });
-  }
-  void start(int number) {
-    start_host(number);
-    add_store(number);
-  }
-  void kill(int number) {
-    get_host(number).loop.shut_down();
-    stores.erase(number);
-    kill_host(number);
-  }
-  /// Stops the hosts at the same time, as SIGTERM does.
-  void stop(const std::vector<int>& numbers) {
-    const auto stop_host = [](Host& host, MemberStore& store) -> Task<> {
-      co_await host.cluster.begin_drain();
-      co_await store.drain(12s);
-      co_await host.cluster.leave();
-    };
-    std::vector<Future<>> stops;
-    stops.reserve(numbers.size());
-    for (const int number : numbers) {
-      stops.push_back(start_task(get_host(number).loop, stop_host(get_host(number), stores.at(number))));
-    }
-    ASSERT_TRUE(time.advance_until([&] { return std::ranges::all_of(stops, &Future<>::is_ready); }, 30s));
-    stops.clear();
-    std::ranges::for_each(numbers, [this](int number) { kill(number); });
-  }
-
-  void write(int number, const std::string& record, int value, std::optional<Timestamp> written_at = {}) {
-    run_task(number, stores.at(number).write_record(record, {{"field", value}}, written_at.value_or(++timestamp)));
-    expected[record] = std::to_string(value);
-  }
-  void write_records(int number, int count, int value) {
-    for (int index = 0; index < count; ++index) {
-      write(number, fmt::format("member-{}", index), value);
-    }
-  }
-  std::string read(int number, const std::string& record) {
-    return run_task(number, stores.at(number).read_record(record))["field"].value;
-  }
-  std::vector<std::string> list_wrong_records(int number) {
-    std::vector<std::string> wrong;
-    for (const auto& [record, value] : expected) {
-      if (read(number, record) != value) {
-        wrong.push_back(record);
-      }
-    }
-    return wrong;
-  }
-  std::filesystem::path get_shard_path(int number, const std::string& record) const {
-    return get_data_directory(number) / fmt::format("members/{:04}", get_member_shard(record));
-  }
-  std::vector<int> list_holders(const std::string& record) const {
-    std::vector<int> holders;
-    std::ranges::copy_if(std::views::keys(hosts), std::back_inserter(holders),
-                         [&](int number) { return std::filesystem::exists(get_shard_path(number, record)); });
-    return holders;
-  }
-  std::vector<std::vector<int>> list_all_holders() const {
-    std::vector<std::vector<int>> holders;
-    std::ranges::transform(std::views::keys(expected), std::back_inserter(holders),
-                           [this](const std::string& record) { return list_holders(record); });
-    return holders;
-  }
-
-  Timestamp timestamp = 100;
-  std::map<std::string, std::string> expected;
-  std::map<int, MemberStore> stores;
-};
+class MemberStoreTest : public testing::Test, public MemberFleet {};
 
 TEST(FieldsTest, SelectsOnlyTheLinesOfOneRecord) {
   const Fields fields{{"a/x", {1, "1"}}, {"ab/x", {2, "\"a/\""}}, {"ab/y", {3, "null"}}, {"b/x", {4, "4"}}};
@@ -158,23 +71,6 @@ TEST_F(MemberStoreTest, ReadsFindRecordsAtOnceAfterGrowthAndTheOldCopiesAreDelet
   EXPECT_THAT(list_wrong_records(7), IsEmpty());
 }
 
-TEST_F(MemberStoreTest, EveryStepOfARollingUpgradeAcceptsAndKeepsWrites) {
-  constexpr int host_count = 8;
-  fleet_version = 0;
-  start_hosts(host_count);
-  fleet_version = current_fleet_version;
-  for (int number = 0; number < host_count; ++number) {
-    kill_host(number);
-    start(number);
-    time.advance(5s);
-    ASSERT_THAT(list_wrong_records(number), IsEmpty());
-    write_records(number, 20 - number, number);
-    ASSERT_THAT(list_wrong_records(0), IsEmpty());
-  }
-  time.advance(2 * write_back_time);
-  EXPECT_THAT(list_all_holders(), Each(SizeIs(3)));
-}
-
 TEST_F(MemberStoreTest, HostsThatStopTogetherHandOverTheirRecords) {
   grow_to(10);
   write_records(0, 30, 1);
@@ -204,41 +100,21 @@ TEST_F(MemberStoreTest, ADrainingHostTakesTheSecondCopyIfNoOtherCan) {
   EXPECT_THAT(list_wrong_records(0), IsEmpty());
 }
 
-TEST_F(MemberStoreTest, DrainingHostsConfirmNoWriteWithoutTheHostThatStays) {
+TEST_F(MemberStoreTest, WhatDrainingHostsConfirmIsNotHiddenByTheHostThatStays) {
   grow_to(3);
   run_task(1, get_host(1).cluster.begin_drain());
   run_task(2, get_host(2).cluster.begin_drain());
   time.advance(1s);
   set_isolated(0, true);
-
-  EXPECT_THROW(write(1, "ada", 1), Error);
-}
-
-TEST_F(MemberStoreTest, TheLastHostConfirmsWritesAloneOnceTheDrainingOnesHaveExited) {
-  grow_to(3);
-  run_task(1, get_host(1).cluster.begin_drain());
-  stop({2});
-  time.advance(1s);
+  write(1, "ada", 1);
+  set_isolated(0, false);
   kill(1);
+  kill(2);
 
-  write(0, "ada", 1);
-
-  EXPECT_EQ(read(0, "ada"), "1");
-}
-
-TEST_F(MemberStoreTest, AHostWithAnOldDiskUndoesNothing) {
-  grow_to(2);
-  write_records(0, 10, 1);
-  stop({1});
-  time.advance(1s);
-  write_records(0, 10, 2);
+  EXPECT_THROW(read(0, "ada"), Error);
   start(1);
-  ASSERT_TRUE(wait_for_host_count(2));
-  EXPECT_THAT(list_wrong_records(1), IsEmpty());
   time.advance(5s);
-  kill(0);
-  ASSERT_TRUE(wait_for_host_count(1));
-  EXPECT_THAT(list_wrong_records(1), IsEmpty());
+  EXPECT_EQ(read(0, "ada"), "1");
 }
 
 TEST_F(MemberStoreTest, AnIsolatedHostConfirmsNoWriteAndAnswersNoRead) {
@@ -283,6 +159,9 @@ TEST_F(MemberStoreTest, ARecordWhoseHostsAreAllLostIsUnavailableAndNotEmpty) {
   EXPECT_THROW(read(survivor, "ada"), Error);
   start(holders[0]);
   ASSERT_TRUE(wait_for_host_count(4));
+  EXPECT_THROW(read(survivor, "ada"), Error);
+  start(holders[1]);
+  ASSERT_TRUE(wait_for_host_count(5));
   EXPECT_EQ(read(survivor, "ada"), "1");
 }
 
@@ -294,10 +173,34 @@ TEST_F(MemberStoreTest, ADamagedFileIsRepairedAndKept) {
   EXPECT_EQ(read(1, "ada"), "1");
   time.advance(write_back_time);
   EXPECT_TRUE(std::filesystem::exists(get_shard_path(1, "ada").string() + ".damaged"));
+  EXPECT_THAT(read_file(get_shard_path(1, "ada")), testing::HasSubstr("ada/field"));
   kill(0);
-  kill(2);
-  ASSERT_TRUE(wait_for_host_count(1));
+  ASSERT_TRUE(wait_for_host_count(2));
   EXPECT_EQ(read(1, "ada"), "1");
+}
+
+TEST_F(MemberStoreTest, ADamagedOnlyCopyIsUnknownUntilABackupIsRestored) {
+  for (const bool uses_etcd : {false, true}) {
+    const int number = uses_etcd ? 1 : 0;
+    start(number, uses_etcd);
+    write(number, "ada", 1);
+    write(number, "bob", 1);
+    time.advance(write_back_time);
+    const std::string backup = run_task(number, stores.at(number).export_shard(get_member_shard("ada")));
+    std::ofstream(get_shard_path(number, "ada"), std::ios::app) << "damage";
+
+    EXPECT_THROW(read(number, "ada"), Error);
+    run_task(number, stores.at(number).write_record("ada", {{"other", 1}}, ++timestamp));
+    kill(number);
+    start(number, uses_etcd);
+    EXPECT_THROW(read(number, "ada"), Error);
+    EXPECT_THROW(run_task(number, stores.at(number).export_shard(get_member_shard("ada"))), Error);
+    EXPECT_EQ(read(number, "bob"), "1");
+
+    run_task(number, stores.at(number).import_fields(backup, accept_field));
+    EXPECT_EQ(read(number, "ada"), "1");
+    kill(number);
+  }
 }
 
 TEST_F(MemberStoreTest, AWriteFromAClockThatIsAheadHidesNoLaterOne) {

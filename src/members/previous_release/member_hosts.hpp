@@ -2,7 +2,7 @@
 
 #include "cluster/membership/host_directory.hpp"
 
-// The storage order of a shard, without the hosts of the previous release, which store no members' state.
+// The storage order of a shard, in release 0.4.0, without the hosts of earlier ones, which store no members' state.
 namespace playhead {
 
 /// Like HostDirectory::rank_reachable_storage_hosts(). The result is never empty.

@@ -1,6 +1,4 @@
-#include "members/member_hosts.hpp"
-
-#include "members/fields.hpp"
+#include "members/previous_release/member_hosts.hpp"
 
 namespace playhead {
 namespace {
@@ -13,7 +11,7 @@ std::vector<HostId> rank_current_hosts(const HostDirectory& hosts, RankingMethod
     return hosts.get_hosts().at(host).fleet_version < current_fleet_version;
   };
   for (std::size_t ranked_count = count;; ranked_count *= 4) {
-    std::vector<HostId> ranking = (hosts.*rank_hosts)(get_shard_placement_key(shard), ranked_count);
+    std::vector<HostId> ranking = (hosts.*rank_hosts)(fmt::format("members-{}", shard), ranked_count);
     const bool has_all_hosts = ranking.size() < ranked_count;
     std::erase_if(ranking, has_previous_release);
     if (ranking.size() >= count || has_all_hosts) {

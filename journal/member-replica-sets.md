@@ -1,0 +1,56 @@
+# Members' state in fixed replica sets
+
+## The problem
+
+A shard was on the first three *reachable* hosts, and a read asked the first six. Reads and writes need not meet then, so counts of missing hosts decided whether "no copy" meant
+"empty". Testers (models) broke each count: one site of three confirmed alone, a healed host read old positions, and a slow growth or three stopped hosts gave position 0 as known.
+
+## The design
+
+The 4,096 shards form 64 groups. Each has a replica set of up to three pairs of address and random disk id. Every call names the set, and a replica answers only in its own,
+unsealed one. `GroupMove` is the only thing that changes a set. Its invariant: **when a set is published, a write quorum of it has every write that an earlier set has confirmed.** So
+a replica that has missed the move is merely one that has missed some writes, and needs no state of its own.
+
+| Question | Option | Verdict |
+|---|---|---|
+| Who chooses the successor? | A compare-and-swap in etcd, and replicas that seal only once | A restored etcd can split the seals, which blocks the group. It also needs a fourth topic |
+| | **Single-decree Paxos among the old replicas; the accept is the seal** | About 30 lines, and etcd is not involved |
+| How do hosts learn sets? | **From replies, and from one random peer every 2 s** | A stale set has no quorum, so speed does not matter for safety |
+| How many groups? | 256, with batched calls | Batches complicate every step |
+| | **64, each moved by itself** | 60,000 viewers give a replica 234 writes a second (calculated) |
+| Who creates the first set? | **All registered hosts, unanimously** | The same rule converts the shards of 0.4.0, and re-forms a group that has lost its majority |
+| What does a damaged file cost? | A vote for each shard | A third state in every handler |
+| | **The host's disk id** | Its groups move in place, which compares digests |
+| A host that ran alone, an old holder, a second creation | **One rule: a host sends shards of which it is no replica to the replicas, then deletes them** | |
+
+Rejected earlier, with a counterexample each: a majority of the roster's placement (12 hosts become 24, and one shard in eight has three empty replicas), and better counts of
+missing hosts (A and B confirm; a reader that suspects both asks C and D).
+
+## What it costs
+
+| Fleet | Before | Now |
+|---|---|---|
+| Two hosts, one down or restarting | One host confirmed alone | No write. Reads go on |
+| Three hosts, two down | The same | Neither |
+| Two sites, one down | The other carried on, and could be stale | About half of the members are unknown, until the site returns or is forgotten |
+| A read | Six calls, or 48 | Three calls |
+
+## Wrong guesses
+
+- A copy first had one timeout of five minutes. In 5 of the first 800 histories a lost request then kept a retirement from ending. It now has 15 s, and continues where it was.
+- `CopyRequest` was already the name of a struct for segments. The members' tests passed, and the real program crashed in a destructor, because only it links both.
+
+## What remains
+
+- **An old disk** cannot be told from a restart. Refusing until both other replicas have answered would make any restart during an outage a second outage. Reads wait for all reachable
+  replicas instead, until each has caught up.
+- **The roster says `retired` from the start of a retirement.** A retiring host whose lease ends therefore counts as lost for good, although it may be running. So a quorum needs one host that is not
+  retiring, unless all are. If two replicas vanish during their retirements, the third suffices, and may lack their last writes until they return. A roster state for an unfinished
+  retirement would close that.
+- **`src/members/previous_release`** is the mechanism of 0.4.0, for the time of a rolling upgrade, with its faults. Delete it, `has_previous_placement` and `HostInfo::has_replica_sets` after this release.
+- A new host that meets an etcd without data before the others have registered again creates sets of its own. It answers "empty" until it meets the others; nothing is lost.
+- The time of a move, and the first sets of a fleet of thousands of hosts (64 rounds of calls to all of them), are not measured.
+
+## The histories
+
+`MemberHistoryTest` runs real clusters in virtual time, with two groups. Viewings and links appear as what the store sees of them: writes that are dated once, delayed and retried.
