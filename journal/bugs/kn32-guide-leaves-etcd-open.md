@@ -9,3 +9,6 @@
 - **Test:** `test_fleet_guide.py` runs the guide's commands, and checks that each etcd member refuses a request without
   a user.
 - **Cost:** One more block in the guide.
+- **Also:** a host accepted a plaintext connection from anybody with the secret, and answered any callee's challenge. Both now need the
+  other host to be registered with a release that lacks TLS (`socket_rpc_test.cpp`: `AcceptsPlaintextOnlyFromAHostThatLacksTls`,
+  `CallerAnswersNoChallengeOfAHostThatShouldHaveTls`).

@@ -128,6 +128,10 @@ class Host {
     swarm_->set_fleet_addresses({server_.get_address().to_string()});
     const auto hosts = std::views::keys(membership_.get_hosts());
     protect_host_addresses({hosts.begin(), hosts.end()});
+    rpc_.allow_plaintext([this](const HostId& id) {
+      const auto host = membership_.get_hosts().find(id);
+      return host != membership_.get_hosts().end() && host->second.fleet_version == 0;
+    });
     rpc_.limit_background_rate(std::bind_front(&Edge::get_background_rate, &edge_));
     server_.start({.handle_request = std::bind_front(&Host::handle_request, this),
                    .allows_upload = std::bind_front(&Edge::allows_upload, &edge_),

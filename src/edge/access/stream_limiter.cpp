@@ -116,7 +116,9 @@ std::vector<std::string> StreamLimiter::apply_report(const Report& report) {
 }
 
 Task<> StreamLimiter::send_report(Report report) {
-  const HostId host = membership_.rank_hosts(report.first.value, 1).front();
+  const auto can_count = [](const HostInfo& info) { return info.fleet_version > 0; };
+  const std::vector<HostId> hosts = membership_.rank_eligible_hosts(report.first.value, 1, can_count);
+  const HostId host = hosts.empty() ? rpc_.get_local_host() : hosts.front();
   try {
     for (const std::string& key : co_await rpc_.call(host, report_method, report)) {
       refused_.try_emplace(key, loop_.now() + refusal_duration);

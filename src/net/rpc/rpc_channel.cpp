@@ -121,6 +121,7 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
     if (!refusal.contains("challenge")) {
       throw Error::from_json(refusal);
     }
+    handshake.require_plaintext_host(host);
     const HttpHeaders headers = handshake.answer_challenge(refusal.at("challenge"), true);
     PlaintextConnection connection = co_await connect_in_plaintext(socket_, host, headers);
     check_open();

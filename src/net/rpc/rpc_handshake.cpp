@@ -36,6 +36,13 @@ std::string derive_connection_key(const Secrets& secrets, const HostId& caller, 
 RpcHandshake::RpcHandshake(const EventLoop& loop, HostId local_host, const Secrets& secrets)
     : loop_(loop), local_host_(std::move(local_host)), secrets_(secrets), challenge_key_(generate_random_bytes(16)) {}
 
+void RpcHandshake::require_plaintext_host(const HostId& host) const {
+  if (!lacks_tls_(host)) {
+    throw Error(ErrorCode::unauthorized,
+                fmt::format("host {} uses no TLS, and is not registered with a release that lacks it", host));
+  }
+}
+
 HttpHeaders RpcHandshake::make_tls_offer() const {
   return {{host_header, local_host_.value},
           {protocol_header, std::string(rpc_protocol_version)},
@@ -95,6 +102,7 @@ RpcHandshake::Acceptance RpcHandshake::accept_request(const HttpHeaders& request
   if (get_header(request, nonce_header).starts_with(fallback_nonce_prefix)) {
     throw Error(ErrorCode::unauthorized, "the caller's offer of TLS was removed on its way to this host");
   }
+  require_plaintext_host(get_caller(request));
   return {{{host_header, local_host_.value}, {token_header, secrets_.sign(callee_purpose, get_signed_text(request))}}};
 }
 

@@ -16,7 +16,7 @@ inline constexpr std::string_view rpc_protocol_version = "4";
 ///
 /// The previous release has no TLS, and refuses the offer with a challenge. The caller's second request signs that, and
 /// the reply signs the request. The signed text says whether the caller has offered TLS, so nobody can make two hosts
-/// that have TLS connect without it.
+/// that have TLS connect without it. That exchange is refused unless allow_plaintext() names the other host.
 class RpcHandshake {
  public:
   struct Acceptance {
@@ -26,6 +26,11 @@ class RpcHandshake {
   };
 
   RpcHandshake(const EventLoop& loop, HostId local_host, const Secrets& secrets);
+
+  using HostFilter = std::function<bool(const HostId&)>;
+  void allow_plaintext(HostFilter lacks_tls) { lacks_tls_ = std::move(lacks_tls); }
+  /// Throws ErrorCode::unauthorized unless allow_plaintext() names `host`.
+  void require_plaintext_host(const HostId& host) const;
 
   HttpHeaders make_tls_offer() const;
   /// Returns the key for the connection to `callee` that make_tls_offer() begins.
@@ -53,6 +58,7 @@ class RpcHandshake {
   HostId local_host_;
   const Secrets& secrets_;
   std::string challenge_key_;
+  HostFilter lacks_tls_ = [](const HostId&) { return false; };
 };
 
 }  // namespace playhead

@@ -25,6 +25,9 @@ class SocketRpc : public RpcDispatcher {
   /// Authenticates later calls with the current secrets, and disconnects callers whose secret has been removed.
   void on_secrets_changed();
 
+  /// Without this call, every connection needs TLS.
+  void allow_plaintext(RpcHandshake::HostFilter lacks_tls) { handshake_.allow_plaintext(std::move(lacks_tls)); }
+
   /// Returns the bytes per second at which a background payload is sent, or nullopt for no limit.
   using RateLimit = std::function<std::optional<std::int64_t>()>;
   /// Below the link's rate, such a payload builds no queue in front of viewers' packets; see journal/uploads.md.

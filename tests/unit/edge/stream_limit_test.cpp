@@ -64,6 +64,23 @@ TEST_F(StreamLimitTest, ALinkThatResumesAfterAPauseIsTheNewerStream) {
   EXPECT_EQ(outcome, "stream_limit");
 }
 
+TEST_F(StreamLimitTest, AHostOfAReleaseWithoutTheLimitCountsNobody) {
+  start_hosts(2);
+  const std::string member = identify_member({.subject = "ada"}, "").value;
+  const int old_host = cluster.get_host(0).membership.rank_hosts(member, 1).front() == cluster.get_host_id(0) ? 0 : 1;
+  cluster.fleet_version = 0;
+  options.max_streams_per_member = 0;
+  restart_host(old_host);
+  cluster.time.advance(5s);
+  viewer_token = ada;
+  std::array viewings{open_viewing(1 - old_host), open_viewing(1 - old_host)};
+  for (TestViewing& viewing : viewings) {
+    viewing.hosts = {1 - old_host};
+  }
+  play({&viewings.front()}, 10s);
+  EXPECT_THAT(play({&viewings.front(), &viewings.back()}, 20s), testing::ElementsAre("stream_limit", "ok"));
+}
+
 TEST_F(StreamLimitTest, ReportsThatArriveTogetherShowNoOverlap) {
   using Ages = std::map<std::string, std::pair<Duration, Duration>>;
   constexpr RpcMethod<std::pair<std::string, Ages>, std::vector<std::string>> method{"edge.report_streams"};

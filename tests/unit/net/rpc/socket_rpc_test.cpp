@@ -319,8 +319,14 @@ TEST_F(ImpostorTest, CallerSendsNothingToACalleeWithAnotherTlsKey) {
 }
 
 TEST_F(ImpostorTest, CallerSendsNothingInPlaintextToACalleeThatDoesNotSignItsReply) {
+  caller.allow_plaintext([](const HostId&) { return true; });
   EXPECT_THAT([&] { call_impostor(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("reply is not signed")));
   EXPECT_EQ(frame_count, 0);
+}
+
+TEST_F(ImpostorTest, CallerAnswersNoChallengeOfAHostThatShouldHaveTls) {
+  EXPECT_THAT([&] { call_impostor(); }, testing::ThrowsMessage<Error>(testing::HasSubstr("uses no TLS")));
+  EXPECT_FALSE(channel.has_value());
 }
 
 TEST_F(SocketRpcTest, HostDoesNotAnswerForAnotherAddressThatReachesIt) {
@@ -346,7 +352,15 @@ class RpcHandshakeTest : public testing::Test {
   RpcHandshake handshake{time.add_loop(), HostId("host:1"), secrets};
 };
 
+TEST_F(RpcHandshakeTest, AcceptsPlaintextOnlyFromAHostThatLacksTls) {
+  const HttpHeaders request = make_signed_request();
+  EXPECT_THAT([&] { handshake.accept_request(request); }, throws_error(ErrorCode::unauthorized));
+  handshake.allow_plaintext([](const HostId& host) { return host.value == "host:1"; });
+  EXPECT_NO_THROW(handshake.accept_request(request));
+}
+
 TEST_F(RpcHandshakeTest, TokenExpires) {
+  handshake.allow_plaintext([](const HostId&) { return true; });
   const HttpHeaders request = make_signed_request();
   time.advance(5s);
   EXPECT_NO_THROW(handshake.accept_request(request));
@@ -355,6 +369,7 @@ TEST_F(RpcHandshakeTest, TokenExpires) {
 }
 
 TEST_F(RpcHandshakeTest, RefusesPlaintextFromACallerThatHasOfferedTls) {
+  handshake.allow_plaintext([](const HostId&) { return true; });
   HttpHeaders request = make_signed_request(true);
   EXPECT_THAT([&] { handshake.accept_request(request); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("offer of TLS was removed")));
