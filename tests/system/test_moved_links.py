@@ -66,3 +66,14 @@ def test_each_entry_for_gstreamer_begins_at_its_time_in_the_playlist(moved_link)
         (time,) = struct.unpack_from("!q", entry, entry.index(b"tfdt") + 8)
         assert time / timescale == pytest.approx(start_s, abs=0.002)
         start_s += float(duration_s)
+
+
+@pytest.mark.xfail(strict=True, reason="a video entry without segments of its own repeats one for GStreamer")
+def test_entries_for_gstreamer_have_each_segment_once(moved_link):
+    urls, playlists, _ = moved_link
+    spans = [
+        send_request("GET", urljoin(urls[0], f"360p/{name}"), headers={"User-Agent": "GStreamer 1"}).url
+        for name in re.findall(r".*\.m4s", playlists["360p/index.m3u8"])
+    ]
+    first_indexes = re.findall(r"span-(\d+)", " ".join(spans))
+    assert len(first_indexes) == len(set(first_indexes))

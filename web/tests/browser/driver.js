@@ -58,7 +58,7 @@ export function launchBrowser({ browser, device, server_url }) {
 }
 
 /** Runs in the page. Records each presented frame with the number that its 16 blocks along the top edge encode. */
-function installFrameRecorder(recordsFrames) {
+export function installFrameRecorder(recordsFrames) {
   window.presentedFrames = [];
   const context = new OffscreenCanvas(16, 1).getContext("2d", { willReadFrequently: true });
   const readFrameNumber = (frame) => {
