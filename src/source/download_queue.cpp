@@ -123,27 +123,30 @@ Task<bool> DownloadQueue::watch_progress(LibraryFilm& film, std::stop_token stop
     const std::int64_t gained_size =
         std::max(progress.verified_size - std::exchange(verified_size, progress.verified_size),
                  progress.status.partial_size - std::exchange(partial_size, progress.status.partial_size));
-    if (gained_size > 0) {
+    // The files of a torrent share its peers, so one that waits for its turn has not stalled.
+    const bool has_progressed =
+        gained_size > 0 || progress.status.torrent_progress_time > context_.loop.now() - time_slice;
+    if (has_progressed) {
       yielded_without_bytes_.erase(film.id);
     }
-    if (gained_size > 0 || progress.is_paused) {
+    if (has_progressed || progress.is_paused) {
       progress_time = context_.loop.now();
     }
     // The last peer may have left after sending bytes, or while the download was paused.
     const bool has_no_peers = progress.is_in_swarm && progress.status.peer_count == 0;
-    if (gained_size > 0 || !progress.is_paused || has_no_peers) {
-      keeper_.set_download_problem(film, gained_size > 0 && !has_no_peers ? "" : describe_stall(progress.status));
+    if (has_progressed || !progress.is_paused || has_no_peers) {
+      keeper_.set_download_problem(film, has_progressed && !has_no_peers ? "" : describe_stall(progress.status));
     }
     if (context_.loop.now() >= progress_time + stall_timeout) {
       keeper_.abandon_late_files(film);
       co_return false;
     }
     const bool is_slow = !progress.is_paused && static_cast<double>(gained_size) < slow_size;
-    if (is_slow && should_yield(film.id, gained_size > 0, start_time)) {
-      if (gained_size <= 0) {
+    if (is_slow && should_yield(film.id, has_progressed, start_time)) {
+      if (!has_progressed) {
         yielded_without_bytes_.insert(film.id);
       }
-      co_return gained_size > 0;
+      co_return has_progressed;
     }
   }
 }

@@ -6,7 +6,7 @@
 namespace playhead {
 
 /// Chooses which of the films that this host owns, and that the library lacks a part of, are downloaded. A few run at
-/// once. One that is slow yields to one that waits, and one that has stalled ends until its next check.
+/// once. One that is slow yields to one that waits, and one whose torrent has stalled ends until its next check.
 class DownloadQueue {
  public:
   struct Progress {

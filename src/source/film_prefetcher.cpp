@@ -66,6 +66,11 @@ bool FilmPrefetcher::update_demands(const SegmentSet& positions, std::int64_t si
         list_partial_chunks(demands.empty() ? no_deadline : demands.front().deadline);
     demands.insert(demands.begin(), chunks.begin(), chunks.end());
   }
+  if (positions.empty()) {
+    for (TimePoint order = unwatched_prefetch_order; ByteDemand& demand : demands) {
+      demand.deadline = order += 1s;
+    }
+  }
   source_->set_prefetch_demands(demands);
   return true;
 }

@@ -5,6 +5,11 @@
 
 namespace playhead {
 
+/// One scheduler serves all files of a torrent. Its spare throughput goes to the plans of the watched films, then to
+/// the files beside any film, without which no film is whole, and then to the unwatched films.
+inline constexpr TimePoint sidecar_prefetch_order = TimePoint(Duration::max() / 8 * 5);
+inline constexpr TimePoint unwatched_prefetch_order = TimePoint(Duration::max() / 8 * 6);
+
 /// Turns the spare throughput of one film's swarm into the demands of plan_prefetch(), as far as the cache has room for
 /// the bytes and the library keeps up with them.
 class FilmPrefetcher {

@@ -221,6 +221,12 @@ void FleetSourceManager::update_session(const FilmId& film) {
   session.update_timer = {};
   remove_leftover_pieces(session);
   const bool is_downloading = downloads_.is_downloading(film);
+  // The owner needs the swarm's bandwidth, and behind one address also the one connection that each peer accepts.
+  if (const auto record = context_.catalogue.find_summary(film);
+      session.linger_timer && record && !context_.is_owned(*record)) {
+    lingering_.remove(film);
+    session.linger_timer = {};
+  }
   if (session.handle.expired() && !is_downloading && !(session.linger_timer && session.source->is_in_swarm())) {
     close_session(film);
     return;
@@ -265,7 +271,7 @@ void FleetSourceManager::update_sidecars(Session& session, bool should_fetch) {
   for (const SourceFile& file : files | std::views::drop(1)) {
     if (!session.sidecars.contains(file.index) && !film.is_readable(file, context_.make_reachability_filter())) {
       const auto sidecar = open_library_source(film.id, {torrent.metainfo, torrent.magnet, file.index}, false);
-      sidecar->set_prefetch_demands({{{0, file.size}, Urgency::speculative, no_deadline}});
+      sidecar->set_prefetch_demands({{{0, file.size}, Urgency::speculative, sidecar_prefetch_order}});
       session.sidecars.emplace(file.index, sidecar);
     }
   }

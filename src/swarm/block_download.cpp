@@ -217,12 +217,14 @@ std::vector<FetchRange> BlockDownload::list_fetches(std::vector<ByteDemand> dema
   auto position =
       std::ranges::lower_bound(demands, std::pair(Urgency::speculative, TimePoint()), {},
                                [](const ByteDemand& demand) { return std::pair(demand.urgency, demand.deadline); });
+  // The offers come next, since only fetching them shows whether their peers have more.
+  for (const PieceIndex piece : super_seeded_pieces_ | std::views::reverse) {
+    if (!was_verified(piece)) {
+      position = demands.insert(position, {get_layout().get_range(piece), Urgency::speculative});
+    }
+  }
   for (const PieceIndex piece : get_assembler().get_partial_pieces()) {
     position = demands.insert(position, {get_layout().get_range(piece), Urgency::speculative});
-  }
-  for (const PieceIndex piece :
-       super_seeded_pieces_ | std::views::filter([this](PieceIndex offer) { return !was_verified(offer); })) {
-    demands.push_back({get_layout().get_range(piece), Urgency::speculative, no_deadline});
   }
   const double capacity = estimate_capacity();
   return order_fetches(demands, *this, capacity > 0 ? capacity : get_assumed_swarm_rate(), now_);

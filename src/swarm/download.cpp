@@ -207,6 +207,14 @@ void Download::update_missing_size() {
   membership_->get_counters().left = missing_size;
 }
 
+void Download::update_progress_time() {
+  std::int64_t size = count_received_bytes(*assembler_, layout_.file);
+  std::ranges::for_each(verified_pieces_, [&](PieceRange pieces) { size += layout_.get_range(pieces).size(); });
+  if (size > std::exchange(gained_size_, size)) {
+    progress_time_ = session_.get_loop().now();
+  }
+}
+
 void Download::read_block_for_upload(ByteRange range) {
   for (const auto& [id, file] : files_) {
     const PieceIndex piece = layout_.find_piece(range.begin);
@@ -265,7 +273,7 @@ PieceSet Download::list_interesting_pieces() const {
   return pieces;
 }
 
-std::vector<PieceIndex> Download::list_super_seeded_pieces() const {
+std::vector<PieceIndex> Download::list_super_seeded_pieces(bool includes_choking_peers) const {
   const auto& connections = membership_->get_connections();
   auto open_connections = connections | std::views::filter(std::not_fn(&PeerConnection::is_closed));
   auto unchoked = open_connections | std::views::filter(std::not_fn(&ConnectionBase::is_choking));
@@ -287,7 +295,7 @@ std::vector<PieceIndex> Download::list_super_seeded_pieces() const {
   std::vector<PieceIndex> result;
   for (const auto& connection : open_connections) {
     const std::vector<PieceIndex> offers = connection->list_pieces_outside(known_pieces, maximum_offer_count + 1);
-    if (offers.size() <= maximum_offer_count) {
+    if (offers.size() <= maximum_offer_count && (includes_choking_peers || !connection->is_choking())) {
       result.insert(result.end(), offers.begin(), offers.end());
     }
   }
@@ -352,7 +360,7 @@ SwarmHealth::Observation Download::observe_swarm(const OpenFile& file) const {
   const std::vector<PieceRange> needed = torrent_ ? file.list_needed_pieces(*assembler_) : std::vector<PieceRange>();
   SwarmHealth::Observation observation{.needs_bytes = !torrent_ || !needed.empty(),
                                        .has_received = membership_->get_progress_count() != progress_count_};
-  const bool is_super_seeded = torrent_ && !list_super_seeded_pieces().empty();
+  const bool is_super_seeded = torrent_ && !list_super_seeded_pieces(false).empty();
   for (const auto& connection : membership_->get_connections()) {
     const bool is_holder = !torrent_ || (is_super_seeded && !connection->is_choking()) ||
                            std::ranges::any_of(needed, std::bind_front(&ConnectionBase::has_any_piece, connection));
@@ -367,8 +375,12 @@ ByteSet Download::update_unannounced_pieces(File& file, bool is_incomplete) cons
   const auto previous_times = std::exchange(file.unannounced_times, {});
   const auto& connections = membership_->get_connections();
   ByteSet bytes;
-  // A super-seed hides its pieces.
-  if (!torrent_ || connections.empty() || !list_super_seeded_pieces().empty()) {
+  // A super-seed hides its pieces, and offers the rarest. A peer that has just begun to download has those of others.
+  const auto has_single_holder = [&connections](PieceIndex piece) {
+    return std::ranges::count_if(connections,
+                                 [piece](const auto& peer) { return peer->has_any_piece({piece, piece + 1}); }) == 1;
+  };
+  if (!torrent_ || connections.empty() || std::ranges::any_of(list_super_seeded_pieces(false), has_single_holder)) {
     return bytes;
   }
   const TimePoint now = session_.get_loop().now();
@@ -390,6 +402,7 @@ ByteSet Download::update_unannounced_pieces(File& file, bool is_incomplete) cons
 void Download::run_periodic_update() {
   if (torrent_ && !files_.empty()) {
     update_missing_size();
+    update_progress_time();
   }
   membership_->update(
       !torrent_ || needs_bytes(), std::ranges::any_of(files_ | std::views::values, [](const File& file) {
@@ -404,6 +417,7 @@ void Download::run_periodic_update() {
                      .unchoked_peer_count = std::ranges::count(connections, false, &ConnectionBase::is_choking),
                      .download_bytes_per_second = download_bytes_per_second_,
                      .capacity_bytes_per_second = torrent_ ? estimate_capacity() : 0,
+                     .torrent_progress_time = progress_time_,
                      .get_supply_fraction = torrent_ ? describe_supply() : nullptr};
   for (File& file : files_ | std::views::values) {
     file.health.record_observation(observe_swarm(file), session_.get_loop().now());

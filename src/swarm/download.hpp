@@ -71,8 +71,8 @@ class Download : PieceAssembler::Listener, public std::enable_shared_from_this<D
   /// Returns the pieces that this host may come to request.
   PieceSet list_interesting_pieces() const;
   /// Returns the pieces to fetch so that super-seeders (BEP 16) offer others. It is empty unless a demanded piece has
-  /// no holder.
-  std::vector<PieceIndex> list_super_seeded_pieces() const;
+  /// no holder. A peer that chokes this host counts only if `includes_choking_peers`.
+  std::vector<PieceIndex> list_super_seeded_pieces(bool includes_choking_peers = true) const;
   bool was_verified(PieceIndex piece) const { return verified_pieces_.contains(piece); }
   /// Returns the demands and reads, by urgency and then by deadline.
   std::vector<ByteDemand> list_demands() const;
@@ -103,6 +103,7 @@ class Download : PieceAssembler::Listener, public std::enable_shared_from_this<D
   void change_file(OpenFileId file, const std::function<void(OpenFile&)>& change);
   void update_stored_pieces();
   void update_missing_size();
+  void update_progress_time();
   void read_block_for_upload(ByteRange range);
   void run_periodic_update();
   SwarmHealth::Observation observe_swarm(const OpenFile& file) const;
@@ -123,6 +124,9 @@ class Download : PieceAssembler::Listener, public std::enable_shared_from_this<D
   /// The file whose listener is reading a block for a peer.
   std::optional<OpenFileId> uploading_file_;
   std::int64_t progress_count_ = 0;
+  /// The size of `verified_pieces_` and of the incomplete pieces at the last update, and when it last grew.
+  std::int64_t gained_size_ = 0;
+  TimePoint progress_time_ = TimePoint::min();
   std::int64_t unreported_size_ = 0;
   double download_bytes_per_second_ = 0;
   std::unique_ptr<SwarmMembership> membership_;

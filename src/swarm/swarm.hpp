@@ -73,6 +73,8 @@ struct SwarmStatus {
   ByteSet verified_blocks;
   /// The bytes that have arrived of pieces that are incomplete. They are lost when the host leaves the swarm.
   std::int64_t partial_size = 0;
+  /// When the host last gained bytes of any file of the torrent. A file may wait long for its turn among the others.
+  TimePoint torrent_progress_time = TimePoint::min();
   /// The torrent verifies only whole units of this size: pieces, or blocks if it has hash trees. 0 without metadata.
   std::int64_t unit_size = 0;
   /// The number of bytes of the file's first unit that precede the file.

@@ -1,3 +1,5 @@
+#include <ranges>
+
 #include "library_fleet.hpp"
 
 namespace playhead {
@@ -36,6 +38,55 @@ TEST_F(DownloadTest, ASlowPieceIsNoStall) {
   EXPECT_EQ(fetch_status(film), SourceStatus(fetching, 100'000, 0, 0, "", false));
   EXPECT_TRUE(wait_for_state(film, kept, 5min));
   EXPECT_EQ(get_host(0).swarm.join_count, 1);
+}
+
+TEST_F(DownloadTest, FilmThatWaitsForOthersOfItsTorrentHasNotStalled) {
+  start_hosts(1);
+  const FilmId film = make_torrent(1'000'000, {}, true);
+  torrents.at(film).is_serving_other_films = true;
+  add_film(film);
+  time.advance(5min);
+  EXPECT_EQ(fetch_status(film), SourceStatus(fetching, 1'001'000, 0, 0, "", false));
+
+  torrents.at(film).is_serving_other_films = false;
+  ASSERT_TRUE(wait_for_state(film, kept, 5s));
+  EXPECT_EQ(count_copies(film).first, 1);
+}
+
+TEST_F(DownloadTest, WatchedFilmsPrecedeSidecarsWhichPrecedeUnwatchedFilms) {
+  start_hosts(1);
+  const FilmId watched = add_film_at_rate(20'000'000, 1000);
+  const FilmId unwatched = add_film(20'000'000, {1'000'000});
+  torrents.at(unwatched).bytes_per_second = 1000;
+  const auto source = open_source(watched);
+  SegmentSet positions;
+  positions.insert(SegmentIndex(5));
+  get_host(0).manager.set_viewer_positions(watched, positions);
+  time.advance(5s);
+  const auto find_order_bounds = [this](const FilmId& film, int file_index) {
+    const std::vector<ByteDemand> demands = get_host(0).swarm.get_demands(film, file_index);
+    return std::ranges::minmax(demands | std::views::transform(&ByteDemand::deadline));
+  };
+
+  EXPECT_LT(find_order_bounds(watched, 0).max, find_order_bounds(unwatched, 1).min);
+  EXPECT_LT(find_order_bounds(unwatched, 1).max, find_order_bounds(unwatched, 0).min);
+}
+
+TEST_F(DownloadTest, FormerOwnerDoesNotLinger) {
+  options.keep = false;
+  start_hosts(2);
+  FilmId film = make_torrent(1'000'000);
+  while (rank_hosts(film).front() != 1) {
+    film = make_torrent(1'000'000);
+  }
+  kill_host(1);
+  time.run_task(get_host(0).loop, open_source(add_film(film))->read({{0, 1}}, false, {}));
+  time.advance(5s);
+  ASSERT_TRUE(is_in_swarm(film));
+
+  start_host(1);
+  time.advance(1s);
+  EXPECT_FALSE(is_in_swarm(film));
 }
 
 TEST_F(DownloadTest, LossOfTheLastPeerIsReportedAtTheEndOfTheSlice) {

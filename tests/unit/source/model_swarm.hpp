@@ -18,6 +18,8 @@ struct ModelTorrent {
   std::int64_t sent_bytes = 0;
   /// The time from joining the swarm to the first bytes.
   Duration unchoke_delay{};
+  /// While it is set, the peers send only the bytes of the torrent's other films.
+  bool is_serving_other_films = false;
   /// ModelSwarm::open_file() throws std::system_error.
   bool is_open_failing = false;
 };
@@ -60,6 +62,7 @@ class ModelSwarmSource final : public FilmSource {
             .peer_count = is_alive ? 1 : 0,
             .verified = verified_,
             .partial_size = credit_ % piece_size,
+            .torrent_progress_time = torrent_.is_serving_other_films ? loop_.now() : TimePoint::min(),
             .unit_size = piece_size};
   }
   void set_library_bytes(const ByteSet& bytes, const std::function<Task<Bytes>(ByteRange)>& /*read_range*/) override {
@@ -76,6 +79,9 @@ class ModelSwarmSource final : public FilmSource {
 
   void receive_pieces() {
     schedule_tick();
+    if (torrent_.is_serving_other_films) {
+      return;
+    }
     std::vector<ByteDemand> wanted(reads_.begin(), reads_.end());
     wanted.insert(wanted.end(), demands.begin(), demands.end());
     credit_ = std::min(credit_, piece_size) + (loop_.now() >= unchoke_time_ ? torrent_.bytes_per_second / 2 : 0);
@@ -127,6 +133,10 @@ class ModelSwarm final : public Swarm {
   void remove_film(const FilmId& /*film*/) override {}
 
   bool is_joined(const FilmId& film) { return !sources_[{film, 0}].expired(); }
+
+  const std::vector<ByteDemand>& get_demands(const FilmId& film, int file_index) {
+    return sources_.at({film, file_index}).lock()->demands;
+  }
 
   std::int64_t join_count = 0;
 
