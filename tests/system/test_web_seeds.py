@@ -10,7 +10,7 @@ import time
 import libtorrent
 import pytest
 
-from harness import wait_until
+from harness import make_synthetic_film, wait_until
 from harness.disk_faults import flip_bit, wait_for_state
 from harness.libtorrent_peer import edit_torrent
 from harness.seeders import write_torrent
@@ -263,6 +263,35 @@ def test_only_seed_that_corrects_its_wrong_bytes_is_banned(host, release):
         wait_for_state(host, film_id, "kept")
 
     assert host.list_events("peer_banned")
+
+
+@pytest.mark.parametrize("fault", ["500", "error page", "no answer"])
+def test_a_faulty_episode_on_a_web_seed_holds_up_no_other(host, tmp_path, fault):
+    pack = tmp_path / "www" / "Show"
+    pack.mkdir(parents=True)
+    for number in (1, 2, 3):
+        make_synthetic_film(pack / f"Show.S01E0{number}.mkv", duration_s=600, size_bytes=8_000_000, seed=number)
+    is_repaired, serve_file = threading.Event(), serve_files(pack.parent)
+
+    def respond(request):
+        if "E02" in request.path and fault == "no answer":
+            is_repaired.wait()
+        if "E02" not in request.path or is_repaired.is_set():
+            return serve_file(request)
+        return (500, {}, b"") if fault == "500" else (200, {}, b"<html>Not found</html>")
+
+    def count_kept_films():
+        return [(film["source"] or {}).get("state") for film in host.call_api("GET", "/v1/films")["films"]].count(
+            "kept"
+        )
+
+    with run_http_server(respond) as server:
+        try:
+            host.post_torrent(edit_torrent(write_torrent(pack, 0), "added", {"url-list": [server.url + "/"]}))
+            wait_until(lambda: count_kept_films() == 2, "the intact episodes")
+        finally:
+            is_repaired.set()
+        wait_until(lambda: count_kept_films() == 3, "the repaired episode")
 
 
 def test_a_web_seed_that_limits_the_size_of_ranges_supplies_the_film(host, release):

@@ -14,6 +14,7 @@ namespace {
 constexpr Duration limit_increase_interval = 30s;
 /// Between the probes for any two files.
 constexpr Duration probe_interval = 400ms;
+constexpr std::int64_t maximum_probe_count = 2;
 /// A seek waits for at most this much of each transfer that is running.
 constexpr std::int64_t maximum_transfer_size = 1 << 20;
 /// A connection, a TLS handshake and a request.
@@ -64,7 +65,11 @@ void WebSeedConnection::send_cancel(ByteRange range) {
 }
 
 void WebSeedConnection::flush() {
-  if (!is_closed() && transfers_.size() < transfer_limit_ && loop_.now() >= next_probe_time_) {
+  // Probes that get no answer must leave transfers for the other files.
+  const auto probe_count =
+      std::ranges::count_if(transfers_, [](const Transfer& other) { return other.probed_file_index.has_value(); });
+  if (!is_closed() && transfers_.size() < transfer_limit_ && probe_count < maximum_probe_count &&
+      loop_.now() >= next_probe_time_) {
     const auto file = std::ranges::min_element(missing_files_, {}, [](const auto& entry) { return entry.second; });
     if (file != missing_files_.end() && loop_.now() >= file->second) {
       file->second = no_deadline;
@@ -75,6 +80,11 @@ void WebSeedConnection::flush() {
     }
   }
   while (!is_closed() && !queued_requests_.empty() && transfers_.size() < transfer_limit_) {
+    if (const ByteRange range = queued_requests_.front();
+        missing_files_.contains(torrent_->orig_files().file_index_at_offset(range.begin))) {
+      send_cancel(range);
+      continue;
+    }
     const auto transfer = transfers_.emplace(transfers_.end());
     const std::int64_t begin = queued_requests_.front().begin;
     for (std::int64_t end = begin; end < begin + maximum_transfer_size; end = transfer->requests.back().end) {
@@ -91,9 +101,15 @@ void WebSeedConnection::flush() {
 
 void WebSeedConnection::handle_timeouts() {
   const Duration timeout = std::max(stall_pause_factor * longest_pause_.value_or(assumed_pause), minimum_stall_timeout);
-  for (auto transfer = transfers_.begin(); transfer != transfers_.end() && !is_closed(); ++transfer) {
-    if (!transfer->requests.empty() &&
+  for (auto next = transfers_.begin(); next != transfers_.end() && !is_closed();) {
+    if (const auto transfer = next++;
+        !transfer->requests.empty() &&
         loop_.now() > transfer->progress_time + timeout * (1 << transfer->timeout_count)) {
+      if (is_file_unanswered(*transfer) && has_other_file(transfer->file_index)) {
+        transfer->tasks.reset();
+        mark_file_missing(transfer->file_index);
+        reject_transfer(*transfer, Error(ErrorCode::timeout, "a repeated request got no answer"));
+      }
       ++transfer->timeout_count;
       continue_transfer(transfer);
     }
@@ -145,6 +161,7 @@ void WebSeedConnection::continue_transfer(TransferPosition transfer) {
     file.urls = list_web_seed_urls(url_, *torrent_, index);
   }
   const std::string url = file.working_url.empty() ? file.urls.at(transfer->url_index) : file.working_url;
+  transfer->file_index = index;
   tasks.start(http_.fetch({.url = url,
                            .range = ByteRange{part.begin - file_range.begin, part.end - file_range.begin},
                            .connections = connections_},
@@ -184,7 +201,7 @@ void WebSeedConnection::handle_success(TransferPosition transfer, int file_index
   transfer->url_index = 0;
   if (!std::exchange(transfer->probed_file_index, std::nullopt)) {
     has_delivered_ = true;
-    is_working_ = true;
+    file.is_working = true;
     file.probe_backoff.reset();
   }
   if (missing_files_.erase(file_index) > 0) {
@@ -216,23 +233,60 @@ void WebSeedConnection::handle_failure(TransferPosition transfer, int file_index
     continue_transfer(transfer);
     return;
   }
+  bool should_close = false;
   if (std::exchange(transfer->probed_file_index, std::nullopt) || is_missing) {
-    missing_files_[file_index] = loop_.now() + file.probe_backoff.take_delay(loop_);
-    update_pieces(file_index);
-  }
-  const std::deque<ByteRange> requests = std::exchange(transfer->requests, {});
-  if (!is_missing && transfer->is_concurrent) {
+    mark_file_missing(file_index);
+  } else if (transfer->is_concurrent && !missing_files_.contains(file_index)) {
     transfer_limit_ = std::max<std::size_t>(transfer_limit_ - 1, 1);
     limit_change_time_ = loop_.now();
+    const std::deque<ByteRange> requests = std::exchange(transfer->requests, {});
     queued_requests_.insert(queued_requests_.begin(), requests.begin(), requests.end());
-  } else {
-    on_failure_(Error(error.get_code(), fmt::format("web seed {}: {}", get_info().address, error.what())));
-    std::ranges::for_each(requests, std::bind_front(&WebSeedConnection::reject_request, this));
-    if (!is_missing && !std::exchange(is_working_, false)) {
-      close();
+    continue_transfer(transfer);
+    return;
+  } else if (!missing_files_.contains(file_index) && !std::exchange(file.is_working, false)) {
+    should_close = !has_other_file(file_index) || http_.get_retry_time(url) > loop_.now();
+    if (!should_close) {
+      // The failures that have lowered the limit were those of the file.
+      transfer_limit_ = maximum_transfer_count;
+      mark_file_missing(file_index);
     }
   }
+  reject_transfer(*transfer, error);
+  if (should_close) {
+    close();
+  }
   continue_transfer(transfer);
+}
+
+bool WebSeedConnection::is_file_unanswered(const Transfer& transfer) const {
+  const auto is_answered = [&transfer](const Transfer& other) {
+    return other.file_index == transfer.file_index && other.is_receiving;
+  };
+  return (transfer.timeout_count > 0 || missing_files_.contains(transfer.file_index)) &&
+         std::ranges::none_of(transfers_, is_answered);
+}
+
+bool WebSeedConnection::has_other_file(int file_index) const {
+  const lt::file_storage& files = torrent_->orig_files();
+  for (int index = 0; index < files.num_files(); ++index) {
+    if (index != file_index && !files.pad_file_at(index) && files.file_size(index) > 0 &&
+        !missing_files_.contains(index)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void WebSeedConnection::mark_file_missing(int file_index) {
+  missing_files_[file_index] = loop_.now() + files_.at(file_index).probe_backoff.take_delay(loop_);
+  update_pieces(file_index);
+}
+
+void WebSeedConnection::reject_transfer(Transfer& transfer, const Error& error) {
+  on_failure_(Error(error.get_code(), fmt::format("web seed {}: {}", get_info().address, error.what())));
+  for (const ByteRange request : std::exchange(transfer.requests, {})) {
+    reject_request(request);
+  }
 }
 
 void WebSeedConnection::update_pieces(int file_index) {

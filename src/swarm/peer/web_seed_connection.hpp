@@ -14,8 +14,9 @@ namespace playhead {
 
 /// A web seed (BEP 19) as a peer that never chokes. It joins adjacent requests into HTTP range requests, of which it
 /// runs a few at once. A file that the server lacks or refuses counts as missing pieces until a probe request finds
-/// it. Any other failure lowers the number of concurrent requests. A request that ran alone is rejected instead, and
-/// closes the connection unless the server has delivered since the previous such failure.
+/// it. Any other failure lowers the number of concurrent requests. A request that ran alone is rejected instead. Unless
+/// the server has delivered bytes of its file since the previous such failure, the file then counts as missing, so that
+/// it holds up no other. The connection closes instead if no other file is left, or the server has sent Retry-After.
 class WebSeedConnection final : public ConnectionBase {
  public:
   using FailureCallback = std::function<void(const Error&)>;
@@ -35,7 +36,7 @@ class WebSeedConnection final : public ConnectionBase {
   std::size_t get_confirmed_transfer_limit() const { return confirmed_transfer_limit_; }
 
   /// Call it periodically. It restarts the transfers that have stalled, from where they are, and probes for a
-  /// missing file.
+  /// missing file. A file for which a restarted request gets no answer counts as missing, if another file is left.
   void handle_timeouts();
 
   void send_request(ByteRange range) override { queued_requests_.push_back(range); }
@@ -51,12 +52,16 @@ class WebSeedConnection final : public ConnectionBase {
     /// The URL, after redirects, that answered last. Empty if it has failed since.
     std::string working_url;
     ExponentialBackoff probe_backoff{1s, 15s};
+    /// Whether the server has delivered bytes of the file since a request for it last failed alone.
+    bool is_working = false;
   };
 
   /// Adjacent requests, which are fetched file by file, or a probe for the first byte of a missing file.
   struct Transfer {
     std::deque<ByteRange> requests;
     std::optional<int> probed_file_index;
+    /// The file that the current HTTP request asks for.
+    int file_index = 0;
     /// The element of File::urls to ask if the file has no working URL.
     std::size_t url_index = 0;
     /// Whether another request has run beside the current one.
@@ -79,6 +84,12 @@ class WebSeedConnection final : public ConnectionBase {
   void deliver_bytes(Transfer& transfer, std::string_view bytes);
   void handle_success(TransferPosition transfer, int file_index, std::string url);
   void handle_failure(TransferPosition transfer, int file_index, const std::string& url, const Error& error);
+  bool is_file_unanswered(const Transfer& transfer) const;
+  /// Returns whether the torrent has a file besides `file_index` that is not missing.
+  bool has_other_file(int file_index) const;
+  void mark_file_missing(int file_index);
+  /// Reports `error`, and rejects the requests of `transfer`.
+  void reject_transfer(Transfer& transfer, const Error& error);
   /// Reports the pieces of the file as held, unless they overlap a missing file.
   void update_pieces(int file_index);
   void reject_request(ByteRange range);
@@ -101,8 +112,6 @@ class WebSeedConnection final : public ConnectionBase {
   TimePoint limit_change_time_;
   HttpFetcher::ConnectionCache connections_ = HttpFetcher::make_connection_cache();
   bool has_delivered_ = false;
-  /// Whether the server has delivered since a request last failed alone.
-  bool is_working_ = false;
   BandwidthDelayEstimator bandwidth_delay_;
   /// The longest pause after which a transfer went on.
   std::optional<Duration> longest_pause_;
