@@ -48,6 +48,21 @@ TEST_F(SourceRenditionTest, ManyMoreViewersThanSlotsPlayWithoutAnEncoderAndEachS
   EXPECT_THAT(indexes, testing::AllOf(Contains(0), Contains(82), testing::Not(Contains(85))));
 }
 
+TEST_F(SourceRenditionTest, RunsEndWhenTheFilmBecomesKept) {
+  start_hosts(1);
+  open_viewing(0, 0, "source");
+  advance_time(10s);
+  const auto count_runs = [this] { return get_host(0).coordination.describe_host()["films"].at(0)["run_count"]; };
+  ASSERT_EQ(count_runs(), 1);
+
+  Catalogue& catalogue = cluster.get_host(0).catalogue;
+  FilmRecord record = *catalogue.find_film(FilmId("film"));
+  record.was_kept = true;
+  cluster.run_task(0, catalogue.update_film(record, {}));
+  advance_time(3s);
+  EXPECT_EQ(count_runs(), 0);
+}
+
 TEST_F(SourceRenditionTest, PlaybackSurvivesTheOwner) {
   start_hosts(4);
   const int owner = find_owner();
