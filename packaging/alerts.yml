@@ -13,15 +13,18 @@ groups:
           description: The placement_changed events in the film owner's log name the cause and the viewer.
 
       - alert: PlayheadSeekStorm
-        expr: histogram_quantile(0.99, sum by (le) (rate(playhead_wait_seconds_bucket[5m]))) > 4
+        # The histogram has only the waits that have ended.
+        expr: |
+          histogram_quantile(0.99, sum by (le) (rate(playhead_wait_seconds_bucket[5m]))) > 4
+          or max(playhead_longest_wait_seconds) > 4
         for: 2m
         annotations:
-          summary: "The p99 wait for a first segment is {{ $value | humanizeDuration }}"
+          summary: "Viewers wait {{ $value | humanizeDuration }} for a first segment"
           description: If playhead_swarm_throughput_ratio_min is below 2 the swarm is the limit; otherwise see the operator page.
 
       - alert: PlayheadStrayEncoders
-        # A playhead needs one run, or two during a switch.
-        expr: sum(playhead_active_runs) > 2 * sum(playhead_planned_playheads)
+        # A playhead needs one run, or two during a switch. Each further host of a split run counts it as active too.
+        expr: sum(playhead_active_runs) - sum(playhead_planned_run_parts) > 2 * sum(playhead_planned_playheads)
         for: 2m
         annotations:
           summary: Encoders work on renditions that no viewer has stated

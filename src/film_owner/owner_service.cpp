@@ -215,6 +215,7 @@ void OwnerService::handle_membership_change() {
 Task<> OwnerService::run_periodic_update() {
   while (true) {
     reconcile_ownership();
+    update_wait_gauge();
     if (films_.empty()) {
       co_await film_added_.wait();
     }
@@ -244,16 +245,37 @@ void OwnerService::reconcile_ownership() {
   update_gauges();
 }
 
+void OwnerService::update_wait_gauge() const {
+  const TimePoint now = host_.loop.now();
+  TimePoint earliest_start = now;
+  for (const auto& [film, owned] : films_) {
+    const auto& playheads = owned.owner->get_playheads();
+    for (const auto& [viewer, playhead] : playheads.list_playheads(playheads.size())) {
+      if (playhead.statement.state == PlaybackState::waiting) {
+        earliest_start = std::min(earliest_start, playhead.stated_at);
+      }
+    }
+  }
+  get_gauge("playhead_longest_wait_seconds", "The age of the oldest unfinished wait for a film that this host plans.")
+      .Set(to_seconds(now - earliest_start));
+}
+
 void OwnerService::update_gauges() const {
   std::size_t playhead_count = 0;
+  std::size_t part_count = 0;
   double lowest_ratio = std::numeric_limits<double>::infinity();
   for (const auto& [film, owned] : films_) {
     playhead_count += owned.owner->get_playheads().size();
+    for (const PlacedRun& placed : owned.owner->get_placement().get_runs()) {
+      part_count += placed.parts.size();
+    }
     lowest_ratio = std::min(lowest_ratio, owned.owner->get_download().get_throughput_ratio().value_or(lowest_ratio));
   }
   get_gauge("playhead_owned_films", "Films that this host plans.").Set(static_cast<double>(films_.size()));
   get_gauge("playhead_planned_playheads", "Playheads of the films that this host plans.")
       .Set(static_cast<double>(playhead_count));
+  get_gauge("playhead_planned_run_parts", "Further encoders over which the runs of this host's films are split.")
+      .Set(static_cast<double>(part_count));
   get_gauge("playhead_swarm_throughput_ratio_min",
             "The lowest swarm throughput over bitrate among the films that this host downloads; +Inf if there is none.")
       .Set(lowest_ratio);

@@ -54,6 +54,8 @@ class OwnerService {
   Task<> run_periodic_update();
   /// Ends the ownership of idle films, and hands over those for which another host ranks first.
   void reconcile_ownership();
+  /// It visits every playhead.
+  void update_wait_gauge() const;
   void update_gauges() const;
   bool is_read_yielding(const FilmId& film, std::int64_t offset) {
     return films_.contains(film) && films_.at(film).owner->is_read_yielding(offset);

@@ -74,6 +74,8 @@ def test_each_alert_fires_on_its_failure_and_none_on_a_healthy_fleet(tmp_path):
         'playhead_wait_seconds_bucket{le="+Inf"}': "0+200x15",
         "playhead_active_runs": "2+0x15",
         "playhead_planned_playheads": "1+0x15",
+        "playhead_planned_run_parts": "0+0x15",
+        "playhead_longest_wait_seconds": "2+0x15",
         'playhead_refusals_total{code="over_capacity"}': "0+1x15",
         "playhead_cluster_hosts": "3+0x15",
         "playhead_cluster_etcd_connected": "1+0x15",
@@ -117,6 +119,10 @@ def test_each_alert_fires_on_its_failure_and_none_on_a_healthy_fleet(tmp_path):
         "PlayheadStarvedWaits": {"playhead_starved_waits_total": "0+0x10 1+0x4"},
         None: {},
     }
+    further_cases = [
+        ("PlayheadSeekStorm", {"playhead_longest_wait_seconds": "0+60x15"}),
+        (None, {"playhead_active_runs": "3+0x15", "playhead_planned_run_parts": "2+0x15"}),
+    ]
     tests = [
         {
             "interval": "1m",
@@ -129,7 +135,7 @@ def test_each_alert_fires_on_its_failure_and_none_on_a_healthy_fleet(tmp_path):
                 }
             ],
         }
-        for alert, changes in failures.items()
+        for alert, changes in [*failures.items(), *further_cases]
     ]
     (tmp_path / "tests.yml").write_text(
         yaml.safe_dump({"rule_files": [str(PACKAGING_DIRECTORY / "alerts.yml")], "tests": tests})
