@@ -25,6 +25,8 @@ constexpr Duration idle_margin = 2s;
 constexpr Duration max_stray_duration = 5s;
 /// Two stray requests within this time make further jumps suspect.
 constexpr Duration stray_memory_duration = 10s;
+/// A player that has probed another rendition is expected to do so again for this long.
+constexpr Duration probe_memory_duration = 60s;
 /// By how much the estimated position may be ahead of the player's.
 constexpr double position_error_s = 4;
 
@@ -56,6 +58,7 @@ LinkPolicy::LinkPolicy(RenditionId default_video, bool has_choice)
     : playhead_{.rendition = std::move(default_video)}, is_video_known_(!has_choice) {}
 
 LinkPolicy::Ticket LinkPolicy::begin_request(LinkRequest request, TimePoint now) {
+  detect_probe(request, now);
   requests_.emplace(++last_ticket_, OpenRequest{std::move(request), now});
   return last_ticket_;
 }
@@ -76,6 +79,9 @@ LinkDecision LinkPolicy::decide_request(Ticket ticket, TimePoint now) {
     suspicious_until_ = now + max_stray_duration;
   }
   const bool is_other_video = request.is_video && request.rendition != playhead_.rendition;
+  if (is_other_video && !request.is_saved && relation == Relation::continuation && is_likely_probe(request)) {
+    relation = Relation::duplicate;
+  }
   if (request.is_saved && relation == Relation::duplicate) {
     return {};
   }
@@ -173,6 +179,31 @@ bool LinkPolicy::has_received_video(double position_s, TimePoint now) const {
   return latest_ && position_s < latest_->start_s && position_s >= playback_.get_position_s(now) - position_error_s;
 }
 
+void LinkPolicy::detect_probe(const LinkRequest& request, TimePoint now) {
+  if (!request.is_video || request.is_preview) {
+    return;
+  }
+  EntrySequence& sequence = sequences_[request.rendition];
+  if (sequence.end_s == request.entry_end_s) {
+    return;
+  }
+  sequence = {request.entry_end_s, sequence.end_s == request.entry_start_s ? sequence.length + 1 : 1};
+  // A player that gives up a switch closes that request before it continues. A probe of film time that it has
+  // received never looks like a switch.
+  const auto is_probe = [&](const OpenRequest& other) {
+    return other.is_video && !other.is_preview && !other.is_saved && other.entry_end_s > received_end_s_ &&
+           sequences_.at(other.rendition).length < sequence.length;
+  };
+  if (std::ranges::any_of(requests_ | std::views::values, is_probe)) {
+    continued_rendition_ = request.rendition;
+    probing_until_ = now + probe_memory_duration;
+  }
+}
+
+bool LinkPolicy::is_likely_probe(const OpenRequest& request) const {
+  return request.received_at < probing_until_ && request.rendition != continued_rendition_;
+}
+
 LinkPolicy::Relation LinkPolicy::classify_request(const OpenRequest& request, TimePoint now) const {
   if (request.is_preview && (latest_ || request.is_saved)) {
     return Relation::duplicate;
@@ -236,6 +267,11 @@ TimePoint LinkPolicy::find_switch_time(const OpenRequest& request, Relation rela
   const Duration max_delay = std::min(relation == Relation::duplicate ? max_duplicate_delay : max_switch_delay,
                                       from_seconds(std::max(buffer_s - switch_reserve_s, 0.0) / 2));
   time = std::min(time, request.received_at + max_delay);
+  if (relation == Relation::duplicate && is_likely_probe(request)) {
+    // A real switch arrives when the next entry is due, so this delays it little.
+    const TimePoint due_time = latest_->requested_at + from_seconds(latest_->end_s - latest_->start_s);
+    time = std::max(time, std::min(due_time + cadence_jitter, request.received_at + max_duplicate_delay));
+  }
   // If a held request of the player's own rendition has just been answered, its successor may be on its way.
   return relation == Relation::duplicate && video_hold_ended_at_ > request.received_at + concurrency_window
              ? std::max(time, video_hold_ended_at_ + concurrency_window)

@@ -50,6 +50,8 @@ struct LinkDecision {
 /// - A request in another rendition waits for at most 4.5 s, and for at most half of the buffer beyond a reserve,
 /// before
 ///   the playhead follows it. If the player goes on in its own rendition meanwhile, the request is refused as a probe.
+/// - A player that has continued its rendition while its request in another was open probes. Its next own request is
+///   then awaited before the playhead follows, also with a short buffer.
 /// - A request for a saved segment is served at once.
 ///
 /// journal/adaptive-links.md has the players' behaviour and the measurements.
@@ -122,6 +124,10 @@ class LinkPolicy {
     TimePoint time;
   };
 
+  /// Notes whether `request`, which has just arrived, proves that an open request is a probe.
+  void detect_probe(const LinkRequest& request, TimePoint now);
+  /// Returns whether the player has lately probed, and `request` is not in the rendition that it played meanwhile.
+  bool is_likely_probe(const OpenRequest& request) const;
   Relation classify_request(const OpenRequest& request, TimePoint now) const;
   /// Returns a decision unless the unsaved segment of `ticket` may take the playhead to another rendition now.
   std::optional<LinkDecision> delay_switch(Ticket ticket, Relation relation, TimePoint now) const;
@@ -171,6 +177,16 @@ class LinkPolicy {
   bool has_suspect_request_ = false;
   /// After two stray requests, a jump is treated like a probe until then.
   TimePoint suspicious_until_ = TimePoint::min();
+
+  /// The latest consecutive entries that have been requested in one rendition.
+  struct EntrySequence {
+    double end_s = 0;
+    std::int64_t length = 0;
+  };
+  std::map<RenditionId, EntrySequence> sequences_;
+  /// The rendition that the player continued during its latest probe, and until when further probes are expected.
+  RenditionId continued_rendition_;
+  TimePoint probing_until_ = TimePoint::min();
 };
 
 }  // namespace playhead

@@ -251,6 +251,28 @@ TEST_F(LinkPolicyTest, ProbeOfReceivedFilmTimeIsRefusedAndStartsNoEncoder) {
   EXPECT_THAT(started_renditions, ElementsAre("720p"));
 }
 
+TEST_F(LinkPolicyTest, RepeatedProbesOfTheLatestOrNextEntryStopMovingTheEncoder) {
+  constexpr double buffer_s = 10;
+  const std::array renditions{"480p", "720p", "1080p"};
+  play_segments("360p", 20, buffer_s);
+  const auto play_with_probes = [&](int count) {
+    for (int number = 0; number < count; ++number) {
+      advance_time(300ms + number % 4 * 400ms);
+      begin_request(renditions.at(number % 3), next_index - number % 2);
+      play_segment("360p", buffer_s);
+    }
+  };
+  play_with_probes(15);
+  const std::size_t start_count = started_renditions.size();
+  play_with_probes(60);
+
+  EXPECT_EQ(started_renditions.size(), start_count);
+  EXPECT_EQ(started_renditions.back(), "360p");
+  play_segments("720p", 20, buffer_s);
+  EXPECT_EQ(started_renditions.back(), "720p");
+  EXPECT_EQ(stalled_s, 0);
+}
+
 TEST_F(LinkPolicyTest, ProbeBetweenTwoBurstsOfRequestsIsRefused) {
   play_segments("720p", 40);
   advance_time(2s);
