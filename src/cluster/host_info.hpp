@@ -9,6 +9,8 @@
 namespace playhead {
 
 inline constexpr int current_fleet_version = 1;
+/// Hosts from this version on give all films of a torrent one owner. They store shared state as the version before.
+inline constexpr int torrent_owner_fleet_version = 2;
 
 /// A host's registration.
 struct HostInfo {
@@ -22,8 +24,8 @@ struct HostInfo {
   /// The host's workers or disk fail, so it takes no films or runs that another host can take. The name is that of
   /// the member in etcd.
   bool is_sick = false;
-  /// Rises when hosts begin to store shared state in a form that the previous release does not read. That release
-  /// registers without it.
+  /// Rises when hosts begin to store shared state in a form that the previous release does not read, or to rank hosts
+  /// differently. Release 0.3.0 registers without it.
   int fleet_version = 0;
   /// The "address:port" of the API on each network interface, if it listens on all of them.
   std::vector<std::string> interface_addresses;

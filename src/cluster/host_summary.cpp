@@ -1,5 +1,6 @@
 #include "cluster/host_summary.hpp"
 
+#include "core/film_id.hpp"
 #include "net/origin.hpp"
 
 namespace playhead {
@@ -23,6 +24,10 @@ void HostSummary::remove_host(const HostInfo& host) {
 std::size_t HostSummary::count_site_hosts(const std::string& site) const {
   const auto found = site_counts_.find(site);
   return found == site_counts_.end() ? 0 : found->second;
+}
+
+std::string HostSummary::get_owner_key(const FilmId& film) const {
+  return has_version_below(torrent_owner_fleet_version) ? film.value : split_film_id(film).first;
 }
 
 void HostSummary::adjust_counts(const HostInfo& host, int difference) {

@@ -49,7 +49,7 @@ HostId OwnerRouter::select_owner(const FilmRecord& film) const {
 }
 
 std::optional<HostId> OwnerRouter::find_runner_up(const FilmRecord& film, const std::set<HostId>& passed_hosts) const {
-  for (const HostId& host : rank_profile_hosts(membership_, film.profile, film.id.value, owner_rank_count)) {
+  for (const HostId& host : rank_film_owners(membership_, film.profile, film.id, owner_rank_count)) {
     if (!passed_hosts.contains(host)) {
       return host;
     }

@@ -44,9 +44,16 @@ std::vector<HostId> rank_profile_hosts(const Membership& membership, const Profi
                                                : std::vector<HostId>();
 }
 
+std::vector<HostId> rank_film_owners(const Membership& membership, const ProfileId& profile, const FilmId& film,
+                                     std::size_t count) {
+  return rank_profile_hosts(membership, profile, membership.get_summary().get_owner_key(film), count);
+}
+
 HostId find_film_owner(const Membership& membership, const FilmSummary& film) {
-  const std::vector<HostId> hosts = rank_profile_hosts(membership, film.profile, film.id.value, 1);
-  return hosts.empty() ? rank_healthy_hosts(membership, nullptr, film.id.value, 1).front() : hosts.front();
+  const std::vector<HostId> hosts = rank_film_owners(membership, film.profile, film.id, 1);
+  return hosts.empty()
+             ? rank_healthy_hosts(membership, nullptr, membership.get_summary().get_owner_key(film.id), 1).front()
+             : hosts.front();
 }
 
 bool is_host_leaving(const Membership& membership, const HostId& host) {

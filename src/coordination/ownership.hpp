@@ -19,8 +19,12 @@ std::optional<ProfileId> find_successor_profile(const Membership& membership, co
 std::vector<HostId> rank_profile_hosts(const Membership& membership, const ProfileId& profile, std::string_view key,
                                        std::size_t count);
 
-/// Returns the host that indexes and plans the film and holds its swarm session. It has the film's profile if a
-/// reachable host does.
+/// Like rank_profile_hosts(), in the order in which the hosts would own `film` if it had `profile`.
+std::vector<HostId> rank_film_owners(const Membership& membership, const ProfileId& profile, const FilmId& film,
+                                     std::size_t count);
+
+/// Returns the host that indexes and plans the film, and holds the swarm session of its torrent. It has the film's
+/// profile if a reachable host does.
 HostId find_film_owner(const Membership& membership, const FilmSummary& film);
 
 /// Returns whether `host` is draining or unhealthy, and another one can take its work.

@@ -1,5 +1,6 @@
 #include "indexing/film_importer.hpp"
 
+#include "core/film_id.hpp"
 #include "core/future.hpp"
 #include "core/log.hpp"
 #include "indexing/previous_index.hpp"
@@ -15,12 +16,6 @@ constexpr std::size_t maximum_episode_count = 1000;
 /// Each episode stores a copy of the torrent.
 constexpr std::size_t maximum_pack_metainfo_size = 512 << 20;
 constexpr std::size_t maximum_listed_video_count = 2 * maximum_episode_count;
-
-/// Returns the info hash, and the rest of the id.
-std::pair<std::string, std::string> split_film_id(const FilmId& film) {
-  const std::size_t hash_size = std::min(film.value.find('-'), film.value.size());
-  return {film.value.substr(0, hash_size), film.value.substr(hash_size)};
-}
 
 /// Returns the file that a torrent's main film is, or that indexing will try first.
 std::optional<ReleaseFile> find_main_file(const TorrentContents& contents, bool is_file_undecided,

@@ -86,7 +86,7 @@ Task<IndexedFilm> build_while_receiving(TorrentIndexer& indexer, FilmSourceManag
 
 Task<std::optional<FilmRecord>> poll_move_target(Rpc& rpc, const Membership& membership, MoveIndexRequest request,
                                                  ProfileId profile, Duration timeout, std::stop_token stop) {
-  const std::vector<HostId> hosts = rank_profile_hosts(membership, profile, request.film.id.value, 1);
+  const std::vector<HostId> hosts = rank_film_owners(membership, profile, request.film.id, 1);
   if (hosts.empty()) {
     throw Error(ErrorCode::host_unreachable, fmt::format("the last host of profile {} has left the fleet", profile));
   }

@@ -347,9 +347,10 @@ bool HostDirectory::is_likely_owner(const FilmId& film) const {
 
 bool HostDirectory::may_be_owner(const FilmId& film) const {
   // A healthy host with this host's profile is a candidate for every film for which this one is.
-  return !active_hosts_.is_outranked(film.value, rpc_.get_local_host(), 1, [this](const HostInfo& host) {
-    return host.profile == get_local_host().profile && !host.is_impaired() && is_usable(host);
-  });
+  return !active_hosts_.is_outranked(
+      get_summary().get_owner_key(film), rpc_.get_local_host(), 1, [this](const HostInfo& host) {
+        return host.profile == get_local_host().profile && !host.is_impaired() && is_usable(host);
+      });
 }
 
 std::vector<HostId> HostDirectory::find_replica_hosts(const SegmentShard& shard) const {

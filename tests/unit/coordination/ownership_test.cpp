@@ -45,5 +45,33 @@ TEST(OwnershipTest, QuickCheckExcludesMostFilmsAndNeverAnOwnedOne) {
   EXPECT_GT(excluded_count, 10'000);
 }
 
+TEST(OwnershipTest, FilmsOfATorrentHaveOneOwnerOnceNoHostRanksByFilm) {
+  VirtualTime time;
+  VirtualNetwork network;
+  EventLoop& loop = time.add_loop();
+  const auto make_host = [](int number, int fleet_version) {
+    return HostInfo{.id = HostId(fmt::format("host-{}:8080", number)), .fleet_version = fleet_version};
+  };
+  const HostInfo local_host = make_host(0, torrent_owner_fleet_version);
+  const std::unique_ptr<Rpc> rpc = network.add_host(loop, local_host.id);
+  HostDirectory hosts(loop, *rpc, local_host);
+  for (int number = 1; number < 6; ++number) {
+    hosts.update_hosts({{make_host(number, number == 5 ? current_fleet_version : torrent_owner_fleet_version), 1}}, {});
+  }
+  std::vector<FilmSummary> episodes;
+  for (int number = 0; number < 400; ++number) {
+    episodes.push_back({.id = FilmId(fmt::format("{:040x}-{}", number / 10, number % 10))});
+    EXPECT_EQ(find_film_owner(hosts, episodes.back()), hosts.rank_hosts(episodes.back().id.value, 1).front());
+  }
+
+  hosts.update_hosts({{make_host(5, torrent_owner_fleet_version), 2}}, {});
+  for (const FilmSummary& episode : episodes) {
+    const HostId owner = find_film_owner(hosts, episode);
+    EXPECT_EQ(owner, hosts.rank_hosts(episode.id.value.substr(0, 40), 1).front());
+    EXPECT_EQ(hosts.may_be_owner(episode.id), owner == local_host.id);
+  }
+  loop.shut_down();
+}
+
 }  // namespace
 }  // namespace playhead
