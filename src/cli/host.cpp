@@ -87,7 +87,7 @@ HostInfo describe_local_host(const Config& config, const HostPort& bound_address
   return {.id = HostId(address.to_string()),
           .public_url = public_url,
           .profile = query_encoder_profile(config.encoder),
-          .fleet_version = current_fleet_version,
+          .fleet_version = torrent_owner_fleet_version,
           .interface_addresses = list_interface_addresses(bound_address),
           .site = config.cluster.site,
           .rack = config.cluster.rack,

@@ -276,8 +276,10 @@ bool LibraryKeeper::awaits_pieces(const FilmId& film) const {
            (status->state == SourceState::incomplete && !view->second->targets.empty());
   }
   // This host has not checked the film yet, or will own it again after an upgrade or a failure.
-  return !record->was_kept && (context_.is_owned(*record) ||
-                               context_.hosts.is_local(context_.hosts.rank_storage_hosts(film.value, 1).front()));
+  return !record->was_kept &&
+         (context_.is_owned(*record) ||
+          context_.hosts.is_local(
+              context_.hosts.rank_storage_hosts(context_.hosts.get_summary().get_owner_key(film), 1).front()));
 }
 
 void LibraryKeeper::request_check(LibraryFilm& film, bool is_urgent) {
