@@ -110,3 +110,14 @@ def test_a_tracker_is_used_while_a_hybrid_torrent_is_open_under_its_v2_hash(host
 
     with run_http_server(answer_announces([seeder.endpoint])) as tracker:
         assert host.add_film(edit_torrent(torrent_path, "second", {"announce": tracker.url})) == film_id
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="films are not merged when their metadata arrives")
+def test_links_with_either_hash_that_precede_the_metadata_give_one_film(host, synthetic_film, tmp_path):
+    torrent_path = write_torrent(shutil.copy(synthetic_film.path, tmp_path / "film.mkv"), 0)
+    film_ids = [add_magnet(host, make_magnet(torrent_path, form)) for form in ("btih", "btmh")]
+    seeder = LibtorrentPeer(torrent_path, allow_multiple_connections_per_ip=True)
+    for form in ("btih", "btmh"):
+        host.wait_until_indexed(add_magnet(host, make_magnet(torrent_path, form) + name_peer(seeder)))
+
+    assert len(host.call_api("GET", "/v1/films")["films"]) == 1, film_ids
