@@ -1470,6 +1470,7 @@ components:
         rate: {type: number, minimum: 0, maximum: 16, default: 1, description: At least 1/16 while playing.}
         rendition: {type: string, description: A video rendition.}
         needed_from_s: {type: [number, "null"], minimum: 0, description: Where the rendition takes over in a switch.}
+        paused_for_s: {type: [number, "null"], minimum: 0, maximum: 86400, description: "For a pause that an outage has delayed, its age. It then replaces no position that the member has stored since."}
         restate_token: {type: [string, "null"], description: The latest one that the viewer has received.}
 
     Film:

@@ -158,6 +158,17 @@ def test_film_stopped_in_mpv_resumes_at_another_host_after_a_crash(
     assert resumed_at_s == pytest.approx(stopped_at_s, abs=10)
 
 
+def test_mpv_that_plays_from_its_cache_overrides_the_device_that_it_replaces(series_host, call_as_member, tmp_path):
+    url = call_as_member(series_host, "POST", "/v1/me/devices")["url"]
+    film_id = series_host.call_api("GET", "/v1/films")["films"][0]["film_id"]
+    path = f"/v1/me/films/{film_id}"
+    with closing(Mpv(tmp_path, [])) as mpv:
+        mpv.open_url(f"{url}play/{film_id}/original", 100)
+        wait_until(lambda: call_as_member(series_host, "GET", path)["position_s"], "the link's position")
+        call_as_member(series_host, "PUT", path, json={"position_s": 20})
+        wait_until(lambda: call_as_member(series_host, "GET", path)["position_s"] > 90, "the link's next position")
+
+
 def test_closing_a_paused_link_keeps_a_later_position(host, environment, call_as_member):
     film = make_synthetic_film(environment.directory / "film.mkv", duration_s=600, size_bytes=150_000_000)
     film_id = host.add_film(environment.start_swarm(film.path, throughput_ratio=1000).torrent_path)

@@ -13,6 +13,9 @@ constexpr Duration max_clocked_time = 5s;
 /// How long an inactive playback is kept: long if it is unsaved, or a link that may only have paused.
 constexpr Duration long_lifetime = 6h;
 constexpr Duration short_lifetime = 2min;
+/// A player that has the rest of the film may be playing or paused. It overrides the member's other actions for only
+/// this long after its last read, in which they stop the device that they have left for it.
+constexpr Timestamp max_presence_date_ms = 60'000;
 constexpr Duration takeover_delay = 3s;
 constexpr Duration save_poll_interval = 20ms;
 
@@ -66,7 +69,8 @@ void ProgressRecorder::record_link_request(const ViewingId& id, const FilmInfo& 
 
 void ProgressRecorder::record_link_read(const ViewingId& id, double start_s, double end_s, Timestamp event_at) {
   Playback& playback = get_playback(id);
-  playback.event_at = std::max(playback.event_at, event_at > 0 ? event_at : date_event());
+  playback.read_at = std::max(playback.read_at, event_at > 0 ? event_at : date_event());
+  playback.event_at = std::max(playback.event_at, playback.read_at);
   const bool has_jumped = playback.estimator.record_read(start_s, end_s, loop_.now());
   if (has_jumped && !id.claims.member_name.empty() && !std::exchange(playback.is_taking_over, true)) {
     loop_.spawn(take_over_link(playbacks_.at(id.key)));
@@ -79,6 +83,9 @@ void ProgressRecorder::record_link_presence(const ViewingId& id, bool has_discon
   const auto film = catalogue_.find_film(id.claims.film);
   if (has_disconnected || (film && playback.estimator.has_read(film->info.timeline.get_duration_s()))) {
     playback.estimator.record_presence(loop_.now());
+    if (!has_disconnected) {
+      playback.event_at = std::max(playback.event_at, std::min(date_event(), playback.read_at + max_presence_date_ms));
+    }
     playback.is_urgent = playback.is_urgent || has_disconnected;
     update_link(playback);
   }
@@ -104,11 +111,12 @@ Task<MemberProgress> ProgressRecorder::read_progress(AccountId member) {
   // A write has to wait for disks, so the positions that this host knows are joined instead.
   Fields recent;
   for (const auto& playback : std::views::values(playbacks_)) {
-    if (playback->id.claims.member != member || !playback->position_s) {
+    if (playback->id.claims.member != member) {
       continue;
     }
     advance_clock(*playback);
-    if (const auto film = catalogue_.find_film(playback->id.claims.film); film && film->state == FilmState::ready) {
+    if (const auto film = catalogue_.find_film(playback->id.claims.film);
+        playback->position_s && film && film->state == FilmState::ready) {
       for (const auto& [name, value] : make_position_fields(*film, *playback->position_s)) {
         recent[name].join({playback->changed_at, dump_json(value)});
       }
@@ -167,11 +175,16 @@ void ProgressRecorder::update_link(Playback& playback) {
 }
 
 void ProgressRecorder::advance_clock(Playback& playback) const {
+  const auto viewing = viewings_.find_viewing(playback.id.key);
+  if (viewing && viewing->date.timestamp > playback.event_at) {
+    // The host that has accepted the later statement records it. A write of this position could be raised above that.
+    playback.position_s.reset();
+    playback.is_saved = true;
+  }
   if (!playback.clocked) {
     return;
   }
   const Playhead playhead = *playback.clocked;
-  const auto viewing = viewings_.find_viewing(playback.id.key);
   if (!viewing || viewing->playhead.statement != playhead.statement) {
     playback.clocked.reset();
     return;
@@ -184,8 +197,11 @@ void ProgressRecorder::advance_clock(Playback& playback) const {
   }
 }
 
-void ProgressRecorder::report_playing_viewings() {
+void ProgressRecorder::scan_viewings() {
   for (const auto& viewing : std::views::values(viewings_.get_viewings())) {
+    if (std::exchange(viewing->has_unrecorded_statement, false)) {
+      record_statement(viewing->id);
+    }
     if (viewing->is_attached && viewing->playing_since && !viewing->id.claims.is_link()) {
       limiter_.record_playback(viewing->id, *viewing->playing_since, viewing->playhead.stated_at);
     }
@@ -220,7 +236,7 @@ Task<> ProgressRecorder::write_fields(std::shared_ptr<Playback> playback, FieldV
     std::erase_if(playback->unsaved_tracks,
                   [&values](const auto& track) { return values[track.first] == track.second; });
   } catch (const Error& error) {
-    playback->is_saved = false;
+    playback->is_saved = !playback->position_s;
     log_debug("progress_not_saved", {{"viewer", playback->id.key}, {"reason", error.what()}});
   }
 }
@@ -228,7 +244,7 @@ Task<> ProgressRecorder::write_fields(std::shared_ptr<Playback> playback, FieldV
 Task<> ProgressRecorder::save_periodically() {
   while (true) {
     co_await loop_.sleep_for(scan_interval);
-    report_playing_viewings();
+    scan_viewings();
     for (const auto& playback : std::views::values(playbacks_)) {
       advance_clock(*playback);
       if (playback->is_urgent || loop_.now() >= playback->save_started_at + steady_save_interval) {

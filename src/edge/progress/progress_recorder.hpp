@@ -46,6 +46,8 @@ class ProgressRecorder {
     Timestamp event_at = 0;
     Timestamp changed_at = 0;
     Timestamp written_at = 0;
+    /// That of a link's latest read.
+    Timestamp read_at = 0;
     /// `position_s` has been written, or is being written.
     bool is_saved = true;
     /// The position has jumped or stopped, so it is written at once.
@@ -67,7 +69,7 @@ class ProgressRecorder {
   Playback& get_playback(const ViewingId& id);
   static void set_position(Playback& playback, double position_s);
   void advance_clock(Playback& playback) const;
-  void report_playing_viewings();
+  void scan_viewings();
   Task<> take_over_link(std::shared_ptr<Playback> playback);
   void update_link(Playback& playback);
   void start_save(const std::shared_ptr<Playback>& playback);

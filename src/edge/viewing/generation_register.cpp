@@ -90,11 +90,13 @@ Task<> GenerationRegister::open(ViewingId id, Statement statement, std::string r
 
 Task<std::string> GenerationRegister::write(ViewingId id, Statement statement, Timestamp received_at,
                                             std::string restate_token) {
+  const RegisterValue local = get_local_value(id);
+  const PositionDate date = local.date.make_successor(local.statement.value_or(Statement()), statement, received_at);
   std::string next_token = co_await exchange_values(id, {.statement = std::move(statement),
                                                          .is_closed = viewings_.is_closed(id.key),
                                                          .restate_token = std::move(restate_token),
                                                          .attached_host = select_attached_host(id),
-                                                         .date = get_local_value(id).date.make_successor(received_at)});
+                                                         .date = date});
   viewings_.require_open(id.key);
   co_return next_token;
 }
@@ -252,7 +254,12 @@ std::shared_ptr<Viewing> GenerationRegister::merge_value(const ViewingId& id, co
       {.statement = *value.statement, .stated_at = loop_.now() - value.age_s, .was_established = value.was_established},
       value.restate_token);
   if (viewing) {
-    viewing->date.merge(previous, *value.statement, value.date);
+    // A host of release 0.4.0 neither dates the statement that it writes, nor records it unless it is attached.
+    const bool is_undated_write = value.attached_host && !value.date.timestamp;
+    const Timestamp now = std::lround(get_unix_time_s() * 1000);
+    viewing->date.merge(previous, *value.statement,
+                        is_undated_write ? viewing->date.make_successor(previous, *value.statement, now) : value.date);
+    viewing->has_unrecorded_statement |= is_undated_write && value.attached_host == rpc_.get_local_host();
   }
   if (viewing && value.attached_host && viewing->playhead.statement == value.statement) {
     viewing->is_attached = value.attached_host == rpc_.get_local_host();

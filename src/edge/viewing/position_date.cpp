@@ -16,8 +16,11 @@ bool is_same_stop(const Statement& first, const Statement& second) {
 
 }  // namespace
 
-PositionDate PositionDate::make_successor(Timestamp now) const {
-  return {std::max(now, timestamp.value_or(0) + min_statement_distance), has_played};
+PositionDate PositionDate::make_successor(const Statement& current, const Statement& next, Timestamp stated_at) const {
+  if (timestamp && is_same_stop(current, next)) {
+    return *this;
+  }
+  return {std::max(stated_at, timestamp.value_or(0) + min_statement_distance), has_played};
 }
 
 void PositionDate::merge(const Statement& current, const Statement& other, const PositionDate& other_date) {

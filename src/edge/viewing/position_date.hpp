@@ -13,8 +13,8 @@ struct PositionDate {
   /// Whether this viewing, or one that it replaces, has played.
   bool has_played = false;
 
-  /// Returns the date of a statement that follows this one, and arrives at `now`.
-  PositionDate make_successor(Timestamp now) const;
+  /// Returns the date of `next`, which the player made at `stated_at`, if this is the date of `current`.
+  PositionDate make_successor(const Statement& current, const Statement& next, Timestamp stated_at) const;
   /// Changes this date of `current` to that of the newer one of `current` and `other`. A statement that repeats a
   /// stopped position keeps the earliest date.
   void merge(const Statement& current, const Statement& other, const PositionDate& other_date);

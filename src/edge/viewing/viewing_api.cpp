@@ -13,6 +13,7 @@ constexpr Duration drain_poll_interval = 50ms;
 /// The range that browsers support. A rate of 0 is valid only while not playing.
 constexpr double min_playing_rate = 1.0 / 16;
 constexpr double max_rate = 16;
+constexpr double max_paused_for_s = 86400;
 
 /// A player's clock may end slightly after the film's last frame.
 double parse_position(const RequestBody& body, const std::string& name, const FilmInfo& info) {
@@ -258,6 +259,7 @@ Task<HttpResponse> ViewingApi::accept_statement(const ApiRequest& request, Times
   const auto [id, film] = co_await resolve_viewing_locally(request);
   const RequestBody body(request.http.body);
   const Statement statement = parse_statement(body, film->info);
+  const double paused_for_s = body.contains("paused_for_s") ? body.get_number("paused_for_s", 0, max_paused_for_s) : 0;
   limit_statement_rate(id);
   if (should_move(id)) {
     throw Error(ErrorCode::draining, "this host is stopping or slow; continue at the next of base_urls");
@@ -270,7 +272,9 @@ Task<HttpResponse> ViewingApi::accept_statement(const ApiRequest& request, Times
   }
   Json reply = should_reopen(id) ? Json{{"should_reopen", true}} : Json::object();
   try {
-    if (std::string token = co_await generations_.write(id, statement, received_at, echoed_token); !token.empty()) {
+    if (std::string token =
+            co_await generations_.write(id, statement, received_at - std::lround(paused_for_s * 1000), echoed_token);
+        !token.empty()) {
       reply["restate_token"] = std::move(token);
     }
   } catch (const Error& error) {

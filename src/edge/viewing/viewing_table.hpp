@@ -22,6 +22,8 @@ struct Viewing {
   /// The highest statement that this host has seen.
   Playhead playhead;
   PositionDate date;
+  /// A host of release 0.4.0 has left the recording of its position to this one.
+  bool has_unrecorded_statement = false;
   /// The time of the first of the latest consecutive statements that say `playing`.
   std::optional<TimePoint> playing_since;
   bool is_closed = false;

@@ -7,7 +7,14 @@ from harness.browser import run_scenario
 
 
 @pytest.mark.parametrize(
-    "scenario", ["startFromOutdatedList", "waitForUnknownPosition", "replaceUnknownPosition", "pauseWhileOffline"]
+    "scenario",
+    [
+        "startFromOutdatedList",
+        "waitForUnknownPosition",
+        "replaceUnknownPosition",
+        "pauseWhileOffline",
+        "reconnectAfterLaterPosition",
+    ],
 )
 def test_position(host, film_id, scenario):
     run_scenario(f"positions.{scenario}", host, film_id, viewer_token=host.make_token("viewer", "--member", "ada"))

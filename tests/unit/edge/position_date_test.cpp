@@ -103,6 +103,51 @@ TEST_F(PositionDateTest, AHostThatMissedThePauseTakesItsDateFromTheMajority) {
   EXPECT_THAT(list_positions_s(), Each(400));
 }
 
+TEST_F(PositionDateTest, RestartedReplicasKeepTheDateOfAPause) {
+  TestViewing viewing = play_and_pause();
+  set_later_position(0, 400);
+  // Each host restarts while the heartbeats go to the next one.
+  for (std::size_t index = 0; index < 2 * viewing.hosts.size(); ++index) {
+    restart_host(viewing.hosts[index % 3]);
+    for (int heartbeat = 0; heartbeat < 4; ++heartbeat) {
+      cluster.time.advance(3s);
+      send_statement(viewing, viewing.hosts[(index + 2) % 3]);
+    }
+  }
+  ASSERT_EQ(send_statement(viewing, viewing.hosts[0]), "ok");
+  EXPECT_THAT(list_positions_s(), Each(400));
+}
+
+TEST_F(PositionDateTest, APauseThatArrivesLateIsDatedByItsAge) {
+  TestViewing viewing = open_as(ada, false);
+  play({&viewing}, 10s);
+  set_later_position(0, 400);
+  viewing.statement.state = PlaybackState::paused;
+  HttpRequest request = viewing.make_statement_request();
+  Json body = Json::parse(request.body);
+  body["paused_for_s"] = 600;
+  request.body = body.dump();
+  ASSERT_EQ(send_request(viewing.hosts[0], request), "ok");
+  EXPECT_THAT(list_positions_s(), Each(400));
+}
+
+TEST_F(PositionDateTest, AnUnsavedHeartbeatDoesNotReplaceASeekAtAHostWhoseClockIsAhead) {
+  TestViewing viewing = open_as(ada, false);
+  viewing.statement.state = PlaybackState::playing;
+  for (const double position_s : {100, 101}) {
+    viewing.statement.position_s = position_s;
+    ASSERT_EQ(send_statement(viewing, viewing.hosts[0]), "ok");
+    cluster.time.advance(1s);
+  }
+  ASSERT_EQ(seek(viewing, viewing.hosts[1], 400), "ok");
+  // The hosts of this test share a clock, so the seek's write is repeated with a later date.
+  const std::string key = identify_member({.subject = "ada"}, "").value + "/position/film";
+  const std::string fields = encode_fields({{key, {std::llround(1000 * get_unix_time_s()) + 30'000, "400.0"}}});
+  const Json body = {{"entries", Json::array({{{"fields", fields}}})}};
+  ASSERT_EQ(call_admin(0, {"POST", "/v1/member-state", {}, body.dump()}).status, 200);
+  EXPECT_THAT(list_positions_s(), Each(400));
+}
+
 TEST_F(PositionDateTest, APausedSeekIsRecordedByAHostThatNeverSawThePlayback) {
   TestViewing viewing = play_and_pause();
   viewing.statement.generation = viewing.statement.generation + 1;

@@ -99,7 +99,7 @@ export class Player extends EventTarget {
   #film: ReadyFilm;
   readonly #createAssRenderer?: AssRendererFactory;
   #isNative = !getMediaSourceClass();
-  #hasChosenSubtitles = false;
+  #hasChosenSubtitles: boolean;
   readonly #failedRenditions = new Set<string>();
   /** A browser's own player may show a failed rendition again, so the size of that set does not bound the restarts. */
   #renditionFailureCount = 0;
@@ -132,6 +132,8 @@ export class Player extends EventTarget {
     this.#createAssRenderer = options.createAssRenderer;
     this.#fleet = fleet;
     this.#tracks = selectInitialTracks(this.#listTracks(), tracks);
+    this.#hasChosenSubtitles =
+      tracks !== undefined && "subtitleTrack" in tracks && tracks.subtitleTrack === this.#tracks.subtitleTrack;
     this.#session = this.#createSession(quality, positionS, startRange);
     this.#addListeners();
   }

@@ -127,6 +127,7 @@ export class Viewing {
   #hasPlayed = false;
   /** The latest acknowledged statement. Unlike performance.now(), the wall clock runs while the device sleeps. */
   #delivered?: { positionS: number; unixTimeMs: number };
+  #pausedAtUnixMs?: number;
   #jumpCount = 0;
   #sequence = 0;
   #lastSeekAtMs = -Infinity;
@@ -153,6 +154,8 @@ export class Viewing {
       return Promise.resolve();
     }
     this.#isStatementDue = true;
+    const isPaused = this.#options.getPlayhead().state === "paused";
+    this.#pausedAtUnixMs = isPaused ? (this.#pausedAtUnixMs ?? Date.now()) : undefined;
     return (this.#delivery ??= this.#deliverStatements());
   }
 
@@ -164,6 +167,7 @@ export class Viewing {
       this.#lastSeekAtMs = nowMs;
     }
     this.#jumpCount += 1;
+    this.#pausedAtUnixMs = undefined;
     void this.statePlayhead();
   }
 
@@ -406,6 +410,9 @@ export class Viewing {
       generation: this.#jumpCount + opened.generationOffset,
       sequence: this.#sequence,
       restate_token: opened.restateToken,
+      ...(this.#hasUndeliveredPause() && {
+        paused_for_s: Math.min(Math.max(Date.now() - (this.#pausedAtUnixMs ?? Infinity), 0), MAX_UNDELIVERED_MS) / 1000,
+      }),
     };
     this.#hasPlayed ||= body.state !== "waiting";
     const reply = callApi<{ restate_token?: string; should_reopen?: boolean }>(`${url}/playhead`, {

@@ -4,6 +4,8 @@ import { setTimeout as sleepFor } from "node:timers/promises";
 
 const POLL_INTERVAL_MS = 200;
 const MAX_POLL_COUNT = 300;
+/** Longer than the delivery of a statement, by which its date is late. */
+const LATER_ACTION_DELAY_MS = 5000;
 
 async function callProgress({ parameters: { server_url, film_id, viewer_token } }, method = "GET", body = undefined) {
   const headers = { Authorization: `Bearer ${viewer_token}` };
@@ -66,7 +68,8 @@ export async function replaceUnknownPosition(driver) {
   await waitForStoredPosition(driver, (positionS) => positionS < 70);
 }
 
-export async function pauseWhileOffline(driver) {
+/** Returns the position of the pause. */
+async function goOfflineAndPause(driver) {
   await driver.openFilmPage();
   await waitForStoredPosition(driver, (positionS) => positionS > 0);
   await driver.fillBuffer(20);
@@ -74,9 +77,24 @@ export async function pauseWhileOffline(driver) {
   const offlineS = await driver.getPositionS();
   await driver.page.waitForFunction((endS) => document.querySelector("video").currentTime > endS, {}, offlineS + 15);
   await driver.pressControl("Pause");
-  const pausedS = await driver.getPositionS();
+  return driver.getPositionS();
+}
+
+export async function pauseWhileOffline(driver) {
+  const pausedS = await goOfflineAndPause(driver);
   await driver.page.setOfflineMode(false);
   await waitForStoredPosition(driver, (positionS) => Math.abs(positionS - pausedS) < 1);
+}
+
+export async function reconnectAfterLaterPosition(driver) {
+  await goOfflineAndPause(driver);
+  await sleepFor(LATER_ACTION_DELAY_MS);
+  await callProgress(driver, "PUT", { position_s: 100 });
+  const delivered = driver.page.waitForResponse((reply) => reply.ok() && reply.url().endsWith("/playhead"));
+  await driver.page.setOfflineMode(false);
+  await delivered;
+  await sleepFor(LATER_ACTION_DELAY_MS);
+  assert.equal((await callProgress(driver)).position_s, 100);
 }
 
 export async function chooseAudio(driver) {
@@ -97,6 +115,11 @@ export async function chooseAudio(driver) {
 
   await selectTrack("Subtitles", "English");
   await selectTrack("Subtitles", "Off");
+  await selectTrack("Audio", "French");
+  assert.equal(await page.evaluate(hasSubtitles), false);
+
+  await selectTrack("Audio", "English");
+  await page.reload();
   await selectTrack("Audio", "French");
   assert.equal(await page.evaluate(hasSubtitles), false);
 }
