@@ -365,6 +365,18 @@ export class Driver {
     );
   }
 
+  /** Returns the brightest grey level within the rectangle `clip`. */
+  async measureBrightness(clip) {
+    const image = await this.page.screenshot({ clip, encoding: "base64" });
+    return this.page.evaluate(async (png) => {
+      const bitmap = await createImageBitmap(new Blob([Uint8Array.from(atob(png), (byte) => byte.charCodeAt(0))]));
+      const context = new OffscreenCanvas(bitmap.width, bitmap.height).getContext("2d");
+      context.drawImage(bitmap, 0, 0);
+      const { data } = context.getImageData(0, 0, bitmap.width, bitmap.height);
+      return data.reduce((highest, level, index) => (index % 4 === 1 ? Math.max(highest, level) : highest), 0);
+    }, image);
+  }
+
   /** Also checks that nothing is wider than the screen. */
   async saveScreenshot(name) {
     const { output_directory, browser, device } = this.parameters;

@@ -45,13 +45,23 @@ function TransportButtons({ playback }: { playback: Playback }): JSX.Element {
   const { paused } = playback.video;
   return (
     <div class="transport">
-      <IconButton label={`Back ${SKIP_S} seconds`} icon={RotateCcw} onClick={() => seekBy(playback, -SKIP_S)} />
+      <IconButton
+        label={`Back ${SKIP_S} seconds`}
+        icon={RotateCcw}
+        class="skip"
+        onClick={() => seekBy(playback, -SKIP_S)}
+      />
       <IconButton
         label={paused ? "Play" : "Pause"}
         icon={paused ? Play : Pause}
         onClick={() => togglePlayback(playback)}
       />
-      <IconButton label={`Forward ${SKIP_S} seconds`} icon={RotateCw} onClick={() => seekBy(playback, SKIP_S)} />
+      <IconButton
+        label={`Forward ${SKIP_S} seconds`}
+        icon={RotateCw}
+        class="skip"
+        onClick={() => seekBy(playback, SKIP_S)}
+      />
     </div>
   );
 }

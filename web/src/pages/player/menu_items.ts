@@ -13,7 +13,8 @@ export function listChapterItems(playback: Playback): MenuItem[] {
   const current = findChapter(playback);
   return playback.status.film.chapters.map((chapter, index) => ({
     label: chapter.title || `Chapter ${index + 1}`,
-    detail: formatTime(chapter.start_s),
+    // The timeline begins at the first frame, which moves a chapter at 1:00 a few milliseconds back.
+    detail: formatTime(Math.round(chapter.start_s)),
     isSelected: chapter === current,
     onSelect: () => playback.player.seek(chapter.start_s),
   }));

@@ -10,22 +10,29 @@ import type { PlaybackResult } from "./use_playback.js";
 /** Shorter than the 60 s after which a viewing without statements expires. */
 const PREFETCH_LEAD_S = 40;
 
+async function fetchNextEpisode(
+  fleet: FleetClient,
+  filmId: string,
+  signal: AbortSignal,
+): Promise<FilmItem | undefined> {
+  return (await retryRequest(() => fleet.callApi<FilmItem>(getItemPath(filmId)), signal))?.next_episode ?? undefined;
+}
+
 async function prepareNextEpisode(
   fleet: FleetClient,
   filmId: string,
   rendition: string,
   signal: AbortSignal,
-): Promise<FilmItem | undefined> {
-  const episode = (await retryRequest(() => fleet.callApi<FilmItem>(getItemPath(filmId)), signal))?.next_episode;
+): Promise<void> {
+  const episode = await fetchNextEpisode(fleet, filmId, signal);
   if (episode?.state === "ready") {
-    prefetchFilm(fleet, episode, episode.position_s, rendition, signal).catch(() => undefined);
+    await prefetchFilm(fleet, episode, episode.position_s, rendition, signal);
   }
-  return episode ?? undefined;
 }
 
 /**
- * Calls `onNextEpisode` when an episode that has a successor ends. Shortly before, it reads that episode with the
- * member's current languages and has its start prepared.
+ * Calls `onNextEpisode` when an episode that has a successor ends. Shortly before, it has the successor's start
+ * prepared. It reads the successor again at the end, because the library may have changed meanwhile.
  */
 export function useNextEpisode(
   film: FilmItem,
@@ -41,9 +48,12 @@ export function useNextEpisode(
     if (isNearEnd && playback) {
       const closing = new AbortController();
       const { signal } = closing;
-      const request = prepareNextEpisode(fleet, film.film_id, status.rendition, signal).catch(() => undefined);
+      prepareNextEpisode(fleet, film.film_id, status.rendition, signal).catch(() => undefined);
       const startEpisode = (): void =>
-        void request.then((episode) => episode && !signal.aborted && listener.current(episode));
+        void fetchNextEpisode(fleet, film.film_id, signal).then(
+          (episode) => episode && !signal.aborted && listener.current(episode),
+          () => undefined,
+        );
       playback.video.addEventListener("ended", startEpisode, { signal });
       if (playback.video.ended) {
         startEpisode();

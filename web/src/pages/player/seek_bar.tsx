@@ -49,6 +49,10 @@ export function SeekBar({ playback, dragPositionS, onDrag }: SeekBarProps): JSX.
   // A touch that drags the thumb cancels its pointer, so it ends with no `pointerup`.
   useWindowEvent("pointerup", finishDrag);
   useWindowEvent("touchend", finishDrag);
+  useWindowEvent("touchcancel", () => {
+    drag.current = {};
+    onDrag(undefined);
+  });
   const [hoverPositionS, setHoverPositionS] = useState<number>();
   const followPointer = ({ pointerType, offsetX, currentTarget }: TargetedPointerEvent<HTMLElement>): void => {
     isPressing.current = false;

@@ -80,7 +80,7 @@ export function Stage(props: StageProps): JSX.Element {
       onClick={recordActivity}
     >
       <div
-        class="screen"
+        class={failure ? "screen failed" : "screen"}
         onPointerDown={() => (wasMenuOpen.current = document.querySelector("[role=menu]") !== null)}
         onMouseDown={handleMouseDown}
         onPointerUp={handlePointerUp}

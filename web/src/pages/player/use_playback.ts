@@ -1,4 +1,4 @@
-import { useContext, useLayoutEffect, useState } from "preact/hooks";
+import { useContext, useLayoutEffect, useRef, useState } from "preact/hooks";
 
 import { Player, PlayheadError, type AssRendererFactory, type ReadyFilm } from "../../library/index.js";
 import { SessionContext } from "../shared/resource.js";
@@ -34,6 +34,8 @@ export function usePlayback(listed: FilmItem & ReadyFilm, video: HTMLVideoElemen
   const [savedChoiceCount, setSavedChoiceCount] = useState(0);
   const [result, setResult] = useState<PlaybackResult>({});
   const [hasRendererFailed, setRendererFailed] = useState(false);
+  /** The next episode keeps it. */
+  const chosenQuality = useRef<string>();
   const createReportingRenderer: AssRendererFactory = (element, script, signal) =>
     createAssRenderer(element, script, signal).catch((error: unknown) => {
       setRendererFailed(!signal.aborted);
@@ -48,9 +50,10 @@ export function usePlayback(listed: FilmItem & ReadyFilm, video: HTMLVideoElemen
     const positionS = loadResumePosition(token, film);
     const startRange = positionS > 0 ? getResumeRange(positionS) : undefined;
     const tracks = loadTrackSelection(token, film);
+    const quality = film.renditions.find(({ id }) => id === chosenQuality.current)?.id;
     let player: Player;
     try {
-      const options = { serverUrl: fleet.listServerUrls(), token, film, positionS, startRange, tracks };
+      const options = { serverUrl: fleet.listServerUrls(), token, film, positionS, startRange, tracks, quality };
       player = new Player(video, { ...options, createAssRenderer: createReportingRenderer }, fleet);
     } catch (error) {
       setResult({ failure: PlayheadError.from(error) });
@@ -62,6 +65,7 @@ export function usePlayback(listed: FilmItem & ReadyFilm, video: HTMLVideoElemen
     const updateResult = (): void => {
       hasPlayed ||= video.played.length > 0;
       const status = player.getStatus();
+      chosenQuality.current = status.quality;
       // An approximate start moves the position back, which must not add up over visits that play nothing.
       const progress = hasPlayed ? status : { ...status, positionS };
       saveProgress(session, previous, progress, () => setSavedChoiceCount((count) => count + 1));

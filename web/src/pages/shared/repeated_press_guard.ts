@@ -6,6 +6,14 @@ function findControl({ target }: Event): EventTarget | null {
   return target instanceof Element ? (target.closest("a, button, input, select, summary, .screen") ?? target) : target;
 }
 
+/** A skip button that the first press has revealed does not count, because members tap it where it will appear. */
+function isOtherControl(event: Event, first?: EventTarget | null): boolean {
+  const second = findControl(event);
+  const isRevealed =
+    first instanceof Element && first.matches(".screen") && second instanceof Element && second.matches(".skip");
+  return second !== first && !isRevealed;
+}
+
 function cancelEvent(event: Event): void {
   event.preventDefault();
   event.stopPropagation();
@@ -20,7 +28,7 @@ export function guardRepeatedPresses(): void {
   let clickedControl: EventTarget | null = null;
   let isIgnoringMouse = false;
   const checkMousePress = (event: MouseEvent): void => {
-    isIgnoringMouse = event.detail > 1 && findControl(event) !== clickedControl;
+    isIgnoringMouse = event.detail > 1 && isOtherControl(event, clickedControl);
     if (isIgnoringMouse) {
       cancelEvent(event);
     } else {
@@ -43,7 +51,7 @@ export function guardRepeatedPresses(): void {
       tap &&
       event.timeStamp - tap.endTimeMs < DOUBLE_TAP_INTERVAL_MS &&
       Math.hypot(x - tap.x, y - tap.y) < DOUBLE_TAP_DISTANCE_PX;
-    if (isRepeated && findControl(event) !== tap?.control) {
+    if (isRepeated && isOtherControl(event, tap?.control)) {
       cancelEvent(event);
     } else {
       tap = { control: findControl(event), x, y, endTimeMs: -Infinity };

@@ -492,15 +492,8 @@ export async function measureSubtitleBrightness(driver) {
   await page.$eval("video", ({ style }) => (style.objectPosition = "0 -999px"));
   await page.$eval(".transport", ({ style }) => (style.display = "none"));
   const { x, width, top } = await getBox(driver, ".seek-bar");
-  const image = await page.screenshot({ clip: { x, y: top - 50, width, height: 50 }, encoding: "base64" });
   await driver.saveScreenshot("subtitles");
-  return page.evaluate(async (png) => {
-    const bitmap = await createImageBitmap(new Blob([Uint8Array.from(atob(png), (byte) => byte.charCodeAt(0))]));
-    const context = new OffscreenCanvas(bitmap.width, bitmap.height).getContext("2d");
-    context.drawImage(bitmap, 0, 0);
-    const { data } = context.getImageData(0, 0, bitmap.width, bitmap.height);
-    return data.reduce((highest, level, index) => (index % 4 === 1 ? Math.max(highest, level) : highest), 0);
-  }, image);
+  return driver.measureBrightness({ x, y: top - 50, width, height: 50 });
 }
 
 export async function signInWithEnclosedLink(driver, { server_url, viewer_token, film_id, title }) {
