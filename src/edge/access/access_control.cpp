@@ -12,6 +12,13 @@ constexpr Duration address_lifetime = 10min;
 constexpr std::size_t max_address_count = 100;
 constexpr std::size_t max_address_size = 45;
 
+/// Returns whether the route is one of those that answer with "is_progress_known".
+bool is_listing(const ApiRequest& request) {
+  const std::vector<std::string>& path = request.target.path_segments;
+  return request.http.method == "GET" && path.size() >= 2 &&
+         (path[1] == "titles" || path[1] == "series" || (path.size() == 4 && path[1] == "me" && path[2] == "films"));
+}
+
 void attribute_request(const HttpRequest& request, const AccountId& account) {
   if (request.set_account) {
     request.set_account(account.value);
@@ -92,6 +99,12 @@ Task<HttpResponse> AccessControl::authorize_and_handle(Role role, const Handler&
   require_access();
   if (claims.device.empty()) {
     leases_.record_token_use(claims);
+  } else if (is_listing(request)) {
+    // Both may wait for the member's record, so they run at once.
+    const auto lease_checked = start_task(loop_, leases_.refuse_known_expiry(claims));
+    HttpResponse response = co_await handle_while_permitted(require_access, handler, request);
+    co_await lease_checked.get();
+    co_return response;
   } else {
     co_await leases_.require_lease(claims);
   }

@@ -6,6 +6,7 @@ namespace {
 constexpr auto expiry_field = "token_expires_at_s";
 /// A site may issue a token for each request, so a lease may be shorter by this share of the grace period.
 constexpr double renewal_tolerance = 0.02;
+constexpr Duration listing_timeout = 2s;
 constexpr Duration minimum_renewal_interval = 1min;
 
 /// A record that was stored without `expiry_field` gives the time of the latest change of its devices.
@@ -61,11 +62,23 @@ Task<> DeviceLeases::require_lease(TokenClaims claims) {
   const double expiry_s = find_token_expiry_s(co_await members_.read_record(member.value)) + grace_period_s_;
   // A token that is used after the read can shorten the lease, but not below the grace period from then on.
   lease_expiries_s_.insert(member, std::min(expiry_s, read_at_s + grace_period_s_), 1);
+  expired_members_.erase(member);
   if (get_unix_time_s() >= expiry_s) {
+    expired_members_.insert(member, true, 1);
     throw Error(ErrorCode::forbidden,
                 "the member's latest token expired over edge.device_grace_s ago; the device works again once the "
                 "member has used a valid token",
                 {{"reason", "device_expired"}});
+  }
+}
+
+Task<> DeviceLeases::refuse_known_expiry(TokenClaims claims) {
+  try {
+    co_await start_task(loop_, require_lease(claims)).get(loop_.now() + listing_timeout);
+  } catch (const Error& error) {
+    if (error.get_code() == ErrorCode::forbidden || expired_members_.find(identify_member(claims, ""))) {
+      throw;
+    }
   }
 }
 

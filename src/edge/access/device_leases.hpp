@@ -27,6 +27,9 @@ class DeviceLeases {
   /// Throws ErrorCode::forbidden if the lease of the member of `claims` has expired, and ErrorCode::no_quorum. A host
   /// reads the member's record only when the lease may have expired.
   Task<> require_lease(TokenClaims claims);
+  /// For a listing, which needs no members' state: like require_lease(), but a lease that cannot be read within 2 s
+  /// passes, unless this host has last seen it expired.
+  Task<> refuse_known_expiry(TokenClaims claims);
 
  private:
   Task<> try_renew_lease(TokenClaims claims);
@@ -38,6 +41,7 @@ class DeviceLeases {
   LruCache<AccountId, std::pair<std::int64_t, TimePoint>> renewals_{10'000};
   /// By member, the Unix time until which the lease lasts, whichever token is used next.
   LruCache<AccountId, double> lease_expiries_s_{10'000};
+  LruCache<AccountId, bool> expired_members_{10'000};
   /// The holder of an expired device can cause any number of reads.
   Semaphore read_permits_{loop_, 8};
 };

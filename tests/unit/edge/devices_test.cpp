@@ -125,6 +125,33 @@ TEST_F(DevicesTest, RevokingTheMemberEndsAllDevicesAlsoAfterAReadmission) {
   EXPECT_EQ(try_player(1, add_player(ada)), "ok");
 }
 
+TEST_F(DevicesTest, WithoutAQuorumABrowserListsTitlesButOpensNothing) {
+  start_hosts(3);
+  const std::string browser = pair_browser(ada).at("token");
+  set_paused(0, true);
+  set_paused(1, true);
+  const TimePoint start_time = cluster.time.now();
+
+  const Json titles = call_json(2, browser, "GET", "/v1/titles");
+
+  EXPECT_LE(cluster.time.now() - start_time, 2s + immediately);
+  EXPECT_EQ(titles.at("items").size(), 1);
+  EXPECT_EQ(titles.at("is_progress_known"), false);
+  EXPECT_EQ(get_progress(2, browser).at("is_progress_known"), false);
+  EXPECT_EQ(send_request(2, add_token(make_open_request(), browser)), "no_quorum");
+}
+
+TEST_F(DevicesTest, AnExpiredBrowserListsNoTitlesAlsoWithoutAQuorum) {
+  options.device_grace_period = 0s;
+  start_hosts(3);
+  const std::string browser = pair_browser(ada).at("token");
+  use_and_outlive_token();
+  EXPECT_EQ(get_reason(call(2, browser, "GET", "/v1/titles")), "device_expired");
+  set_paused(0, true);
+  set_paused(1, true);
+  EXPECT_NE(call(2, browser, "GET", "/v1/titles").status, 200);
+}
+
 TEST_F(DevicesTest, DevicesStopAfterTheMembersLastTokenAndResumeWithTheNext) {
   options.device_grace_period = 0s;
   start_hosts(3);
