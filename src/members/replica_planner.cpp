@@ -56,7 +56,7 @@ std::vector<Replica> ReplicaPlanner::plan_replicas(int group, const KnownDisks& 
     }
   }
   const ReplicaSet planned{.replicas = choose_replicas(candidates)};
-  const std::size_t staying_count = hosts_.get_fleet_size() - hosts_.get_summary().get_retiring_hosts().size();
+  const std::size_t staying_count = hosts_.get_remaining_fleet_size();
   const bool is_sufficient =
       std::cmp_greater_equal(std::ranges::count_if(planned.replicas, has_answered), planned.get_write_quorum()) &&
       planned.replicas.size() >= std::min({set.replicas.size(), staying_count, min_staying_replica_count});

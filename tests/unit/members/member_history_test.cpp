@@ -103,6 +103,7 @@ class HistoryRun : private MemberFleet {
 
   void add_host() {
     if (next_number_ < max_host_count) {
+      has_new_disk_ = true;
       members_.insert(next_number_);
       start_process(next_number_++);
     }
@@ -146,13 +147,12 @@ class HistoryRun : private MemberFleet {
   }
 
   void disturb_etcd() {
-    // A host that has never been in the fleet cannot tell an etcd without data from that of a new fleet.
-    const bool have_all_joined = std::ranges::all_of(members_, [this](int number) { return number < joined_count_; });
     if (const int kind = draw_index(3); kind == 0) {
       etcd.set_available(false);
     } else if (kind == 1) {
       restore_etcd_();
-    } else if (have_all_joined && loss_ == Loss::none) {
+    } else if (!has_new_disk_ && loss_ == Loss::none) {
+      // A host with a new disk would take this for a new fleet; see MemberLimitTest.
       etcd.erase_data();
       next_number_ = max_host_count;
     }
@@ -171,6 +171,7 @@ class HistoryRun : private MemberFleet {
     if (loss == Loss::damaged_file) {
       std::ofstream(get_data_directory(number) / "members/journal", std::ios::app) << "damage";
     } else if (loss == Loss::empty_disk) {
+      has_new_disk_ = true;
       std::filesystem::remove_all(get_data_directory(number));
     } else {
       remove_host(number);
@@ -261,7 +262,7 @@ class HistoryRun : private MemberFleet {
       }
       run_load(1s);
     }
-    joined_count_ = next_number_;
+    has_new_disk_ = false;
     for (int index = 0; index < record_count; ++index) {
       const std::array results{history_.start_read(draw_member(), get_record(index)),
                                history_.start_put(draw_member(), get_record(index))};
@@ -278,7 +279,8 @@ class HistoryRun : private MemberFleet {
   std::set<int> members_;
   std::set<int> removed_hosts_;
   int next_number_ = 0;
-  int joined_count_ = 0;
+  /// Since the fleet was last healthy.
+  bool has_new_disk_ = false;
   Loss loss_ = Loss::none;
   std::function<void()> restore_etcd_;
   std::map<int, Future<>> starts_;

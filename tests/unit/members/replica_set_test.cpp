@@ -1,6 +1,8 @@
 #include <fstream>
 #include <ranges>
 
+#include <gtest/gtest-spi.h>
+
 #include "member_fleet.hpp"
 
 namespace playhead {
@@ -311,6 +313,63 @@ TEST_F(ReplicaSetTest, AnUpgradeFormsNoSetsWhileHostsWithRecordsAreMissing) {
   grow_to(6);
   ASSERT_TRUE(wait_until_settled());
   EXPECT_THAT(list_wrong_records(0), IsEmpty());
+}
+
+/// Wrong answers that are known. Each test is expected to fail, and must be changed when it no longer does.
+class MemberLimitTest : public ReplicaSetTest {
+ public:
+  void expect_refusal_or(int number, const std::string& value) {
+    try {
+      EXPECT_EQ(read(number, "ada"), value) << "stale read";
+    } catch (const Error& error) {
+      EXPECT_EQ(error.get_code(), ErrorCode::no_quorum);
+    }
+  }
+};
+
+TEST_F(MemberLimitTest, AnOldDiskHidesNoWriteWhileItsOtherReplicaIsDown) {
+  fill_fleet(3);
+  const std::filesystem::path old_state = get_data_directory(0) / "old";
+  std::filesystem::copy(get_data_directory(0) / "members", old_state);
+  kill(2);
+  write(0, "ada", 1);
+  kill(0);
+  kill(1);
+  replace_state(0, old_state);
+  start(0);
+  start(2);
+  time.advance(15s);
+  EXPECT_NONFATAL_FAILURE(expect_refusal_or(2, "1"), "stale read");
+}
+
+TEST_F(MemberLimitTest, ANewHostDoesNotTakeAnEtcdThatHasLostItsDataForANewFleet) {
+  fill_fleet(1);
+  write(0, "ada", 1);
+  kill(0);
+  etcd.erase_data();
+  start(1);
+  time.advance(15s);
+  EXPECT_NONFATAL_FAILURE(expect_refusal_or(1, "1"), "stale read");
+  start(0);
+  time.advance(30s);
+  EXPECT_EQ(read(1, "ada"), "1");
+}
+
+TEST_F(MemberLimitTest, TwoHostsThatCrashDuringTheirRetirementsStayReplicas) {
+  fill_fleet(3);
+  kill(2);
+  write(0, "ada", 1);
+  for (const int number : {0, 1}) {
+    run_task(number, get_host(number).cluster.begin_retirement());
+  }
+  kill(0);
+  kill(1);
+  start(2);
+  time.advance(1min);
+  EXPECT_NONFATAL_FAILURE(expect_refusal_or(2, "1"), "stale read");
+  start(0);
+  time.advance(30s);
+  EXPECT_EQ(read(2, "ada"), "1");
 }
 
 }  // namespace
