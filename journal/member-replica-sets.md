@@ -54,3 +54,24 @@ missing hosts (A and B confirm; a reader that suspects both asks C and D).
 ## The histories
 
 `MemberHistoryTest` runs real clusters in virtual time, with two groups. Viewings and links appear as what the store sees of them: writes that are dated once, delayed and retried.
+`HISTORY_FIRST_SEED` and `HISTORY_COUNT` choose the seeds; the default is the first 200. A history takes about 0.3 s of CPU time, and 20,000 have not been run.
+
+Of the first 3,000 seeds, six failed:
+
+| Seeds | What happened | Cause |
+|---|---|---|
+| 922, 1931, 2688 | Reads lacked writes | A host's disk was emptied, and etcd lost its data before the host started again. That is the second creation above. The generator was meant to exclude it and now does; `MemberLimitTest` shows it |
+| 1479, 2110, 2313 | No wrong answer, but the hosts' lists of hosts still differed 2 minutes after the faults | Each follows a loss of etcd's data; the cause in the membership is not known. While the lists differ, hosts move a group back and forth, up to once in 1.5 s. They still fail |
+
+Each safeguard was then removed in turn:
+
+| Without | Found by |
+|---|---|
+| The seal; the final copy; the voters' majority | Seeds 125; 171; 92 |
+| The read quorum; the write quorum | Seed 0 |
+| Disk ids; a new id after damage; the wait for replicas that have not caught up | Seeds 21; 189; 132 |
+| Keeping an absent replica; the complete fleet for a first set | Seeds 8; 4 |
+| Adopting an accepted successor | Seed 5, as a fleet that does not recover |
+| Raising a `PUT`; not raising an old event | Seed 0 |
+| The second site; a staying host in each quorum | None of 200 seeds; `ReplicaSetTest` |
+| Promises; the check after a write; reserved copies | None of 200 seeds; `MemberReplicaTest`, which was written for that |

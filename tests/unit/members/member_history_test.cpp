@@ -76,28 +76,31 @@ class HistoryRun : private MemberFleet {
 
   void change_fleet() {
     const int number = draw_member();
-    const bool is_running = hosts.contains(number);
-    switch (draw_index(12)) {
-      case 0:
-      case 1:
-        return is_running ? end_process(number) : start_process(number);
-      case 2:
-        return is_running ? void(stops_.try_emplace(number, begin_stop(number))) : start_process(number);
-      case 3:
-        return is_running ? time.set_paused(get_host(number).loop, draw_index(3) > 0) : start_process(number);
-      case 4:
-        return partition_hosts(1);
-      case 5:
-        return partition_hosts(2);
-      case 6:
-        return heal_network();
-      case 7:
-        return disturb_etcd();
-      case 8:
-      case 9:
-        return add_host();
-      default:
-        return cause_loss(number);
+    const int kind = draw_index(12);
+    if (kind < 4) {
+      disturb_process(number, kind);
+    } else if (kind < 6) {
+      partition_hosts(kind - 3);
+    } else if (kind == 6) {
+      heal_network();
+    } else if (kind == 7) {
+      disturb_etcd();
+    } else if (kind < 10) {
+      add_host();
+    } else {
+      cause_loss(number);
+    }
+  }
+
+  void disturb_process(int number, int kind) {
+    if (!hosts.contains(number)) {
+      start_process(number);
+    } else if (kind < 2) {
+      end_process(number);
+    } else if (kind == 2) {
+      stops_.try_emplace(number, begin_stop(number));
+    } else {
+      time.set_paused(get_host(number).loop, draw_index(3) > 0);
     }
   }
 
