@@ -317,6 +317,8 @@ TEST_F(DevicesTest, HostsThatAddDevicesAtOnceKeepToTheLimit) {
   for (int count = 0; count < 19; ++count) {
     add_player(ada);
   }
+  // Each host then reads before another's write arrives.
+  cluster.network.set_conditions({.minimum_delay = 50ms, .maximum_delay = 51ms});
   std::vector<Future<HttpResponse>> responses;
   for (const int number : {0, 1, 2}) {
     responses.push_back(start_request(number, add_token({"POST", "/v1/me/devices", {}, "{}"}, ada)));
