@@ -7,7 +7,7 @@ one. So one wrong guess ([SG2](bugs/sg2-scan-removes-audio-tracks.md)) silenced 
 
 Each pass already reads the whole file under its index. It now marks, for each stream, the slots of 0.25 s that have a packet. A pass that
 covers less video or audio than the one before, or lists fewer subtitle tracks, is dropped. Counting packets would miss two tracks that are mixed
-into one. Counting audio tracks would refuse the right merger of a track that moves to another PID. The tolerance is two slots for each jump and track.
+into one. Counting audio tracks would refuse the right merger of a track that moves to another PID. The tolerance is two slots for each jump and track, and the [overlap of each move](bugs/rp7-scan-drops-overlapping-audio-move.md).
 
 ## Healing
 

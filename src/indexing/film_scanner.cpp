@@ -4,7 +4,6 @@
 
 #include "catalogue/catalogue_maintenance.hpp"
 #include "coordination/ownership.hpp"
-#include "core/future.hpp"
 #include "core/hash.hpp"
 #include "core/log.hpp"
 #include "indexing/move_indexer.hpp"
@@ -14,8 +13,6 @@
 namespace playhead {
 namespace {
 
-constexpr RpcMethod<FilmId, bool> has_viewers_method{"owner.has_viewers"};
-constexpr Duration has_viewers_timeout = 2s;
 constexpr Duration maximum_retry_delay = 24h;
 constexpr Duration indexing_poll_timeout = 10s;
 constexpr Duration viewer_poll_interval = 1s;
@@ -25,8 +22,10 @@ constexpr Duration maximum_move_delay = 6h;
 }  // namespace
 
 FilmScanner::FilmScanner(Dependencies host, Duration delay)
-    : loop_(host.rpc.get_loop()), host_(std::move(host)), delay_(delay) {
-  host_.rpc.register_method(has_viewers_method, std::bind_front(&FilmScanner::report_viewers, this));
+    : loop_(host.rpc.get_loop()),
+      host_(std::move(host)),
+      delay_(delay),
+      viewers_(host_.rpc, host_.membership, host_.has_viewers) {
   loop_.supervise("owner.scan_films", [this] { return scan_due_films(); });
 }
 
@@ -127,39 +126,16 @@ Task<FilmRecord> FilmScanner::build_corrected_index(std::shared_ptr<const FilmRe
   co_return *std::move(target);
 }
 
-Task<bool> FilmScanner::report_viewers(FilmId film, RpcContext /*context*/) const { co_return host_.has_viewers(film); }
-
-/// A host that has been paused or cut off does not know that another has taken over its viewers.
-Task<bool> FilmScanner::may_have_viewers(FilmId film) {
-  if (host_.has_viewers(film)) {
-    co_return true;
-  }
-  std::vector<Future<bool>> replies;
-  for (const auto& [host, info] : host_.membership.get_hosts()) {
-    replies.push_back(start_task(loop_, host_.rpc.call(host, has_viewers_method, film, {has_viewers_timeout})));
-  }
-  try {
-    for (const Future<bool>& reply : replies) {
-      if (co_await reply.get()) {
-        co_return true;
-      }
-    }
-  } catch (const Error&) {
-    co_return true;
-  }
-  co_return host_.has_viewers(film);
-}
-
 Task<> FilmScanner::move_when_idle(std::shared_ptr<const FilmRecord> film, FilmRecord target) {
   const TimePoint deadline = loop_.now() + maximum_move_delay;
   try {
     SavedRenditions saved;
     do {
-      while (co_await may_have_viewers(film->id) && loop_.now() < deadline) {
+      while (co_await viewers_.may_have_viewers(film) && loop_.now() < deadline) {
         co_await loop_.sleep_for(viewer_poll_interval);
       }
       saved = co_await list_saved_renditions(host_.segments, film);
-    } while (co_await may_have_viewers(film->id) && loop_.now() < deadline);
+    } while (co_await viewers_.may_have_viewers(film) && loop_.now() < deadline);
     // The new owner scans the film again.
     if (find_film_owner(host_.membership, *film) == host_.rpc.get_local_host()) {
       co_await move_film_to_profile(host_.catalogue, *film, std::move(target), saved.mostly_saved);

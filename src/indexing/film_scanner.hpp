@@ -5,6 +5,7 @@
 
 #include "catalogue/catalogue.hpp"
 #include "cluster/membership.hpp"
+#include "indexing/viewer_poll.hpp"
 #include "library/library.hpp"
 #include "media/scan_result.hpp"
 #include "net/rpc/rpc.hpp"
@@ -47,15 +48,13 @@ class FilmScanner {
   std::vector<HostId> list_scanning_hosts(const FilmSummary& film) const;
   Task<> scan_film(std::shared_ptr<const FilmRecord> film, ProfileId profile, HostId holder);
   Task<FilmRecord> build_corrected_index(std::shared_ptr<const FilmRecord> film, ProfileId profile, ScanResult result);
-  Task<bool> report_viewers(FilmId film, RpcContext context) const;
-  /// Returns true unless every host answers that it has none.
-  Task<bool> may_have_viewers(FilmId film);
   Task<> move_when_idle(std::shared_ptr<const FilmRecord> film, FilmRecord target);
   void postpone_film(const FilmId& film, const Error& cause);
 
   EventLoop& loop_;
   Dependencies host_;
   Duration delay_;
+  ViewerPoll viewers_;
   std::map<FilmId, Candidate> candidates_;
 };
 

@@ -187,11 +187,15 @@ std::string normalize_subtitle_file(std::string_view content) {
     return "<SAMI>" + text;
   }
   // The probes of ASS and SubRip accept nothing before the first section, or before the first cue's number.
+  // SubRip's parser takes any spaces and a sign before each number, but its probe is stricter about the first cue.
   static const std::regex first_line_pattern(
-      R"((?:^|\n)[ \t]{0,9}((\[Script Info\])|-?\d{1,9}:\d\d?:\d\d?[,.]\d{1,9} --> ))");
+      fmt::format(R"((?:^|\n)[ \t]{{0,99}}(?:(\[Script Info\])|)"
+                  R"(\+?({0}:{0}:{0}[,.]{0})[ \t]{{0,99}}-->(?={0}:{0}:{0}[,.]{0})))",
+                  R"([ \t]{0,9}[-+]?\d{1,9})"));
   static const std::regex microdvd_rate_pattern(R"(^\{[01]\}\{[01]\}\d{1,3}(,)\d{1,9} {0,9}\n)");
   if (std::smatch match; std::regex_search(start, match, first_line_pattern)) {
-    text.replace(0, match.position(1), match[2].matched ? "" : "1\n");
+    text.replace(0, match.position() + match.length(),
+                 match[1].matched ? match.str(1) : fmt::format("1\n{} --> ", match.str(2)));
   } else if (std::regex_search(start, match, microdvd_rate_pattern)) {
     text.at(match.position(1)) = '.';
   }

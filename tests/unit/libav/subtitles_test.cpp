@@ -329,6 +329,16 @@ TEST(SubtitlesTest, AnIrregularStartOfAFileLosesNoCue) {
   }
 }
 
+TEST(SubtitlesTest, AnIrregularFirstTimingLineLosesNoCue) {
+  for (const std::string start : {"1\n00:00:00,100  -->  00:00:00,500", "00:00:00,100-->00:00:00,500",
+                                  "Subtitles by someone\n\n1\n00: 00: 00, 100\t-->\t00: 00: 00, 500",
+                                  "1\n            +0:000:000.100 --> 0:000:000.500"}) {
+    EXPECT_EQ(encode_file_cues("film.srt", start + "\nOne\n\n2\n00:00:01,000 --> 00:00:01,500\nTwo\n").at(0),
+              "00:00:00.100 --> 00:00:00.500\nOne\n\n00:00:01.000 --> 00:00:01.500\nTwo\n\n")
+        << start;
+  }
+}
+
 TEST(SubtitlesTest, TheFrameRateOfMicroDvdMayHaveADecimalComma) {
   EXPECT_EQ(encode_file_cues("film.sub", "{1}{1}12,5\n{5}{10}One\n{15}{20}Two\n").at(0),
             "00:00:00.400 --> 00:00:00.800\nOne\n\n00:00:01.200 --> 00:00:01.600\nTwo\n\n");

@@ -1,6 +1,7 @@
 #include "media/container/scan/moved_audio_check.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 
 #include "media/container/demux/transport_reader.hpp"
@@ -52,13 +53,24 @@ class MovedAudioCheck final : public PacketCheck {
     for (const auto& [stream_index, stream] : streams_) {
       record_gap(stream_index, stream.last, video_time_s_);
     }
-    // Several tracks that move together keep their order.
+    // Several tracks that move together keep their languages, or else their order.
     std::ranges::sort(gaps_);
+    std::vector<Move> candidates;
     for (const auto& [stream_index, offset] : gaps_) {
-      if (const std::optional<LateStream> successor = find_successor(stream_index, offset)) {
-        context_.corrections.late_streams.push_back(*successor);
+      std::ranges::copy(list_possible_moves(stream_index, offset), std::back_inserter(candidates));
+    }
+    std::vector<Move> moves;
+    for (const bool keeps_language : {true, false}) {
+      for (const Move& candidate : candidates) {
+        if (candidate.keeps_language == keeps_language &&
+            std::ranges::none_of(moves, std::bind_front(&Move::conflicts_with, candidate))) {
+          moves.push_back(candidate);
+        }
       }
     }
+    // A PID must follow the one that it continues.
+    std::ranges::sort(moves, {}, [](const Move& move) { return move.successor.offset; });
+    std::ranges::transform(moves, std::back_inserter(context_.corrections.late_streams), &Move::successor);
   }
 
  private:
@@ -73,6 +85,21 @@ class MovedAudioCheck final : public PacketCheck {
     TransportPacket packet;
     int packet_count = 0;
   };
+
+  struct Move {
+    LateStream successor;
+    double time_s = 0;
+    bool keeps_language = false;
+
+    /// A PID continues one track, and a track has one successor at a time. A track whose last frame is stored late has
+    /// two gaps at its end.
+    bool conflicts_with(const Move& other) const {
+      return successor.id == other.successor.id || (successor.continued_id == other.successor.continued_id &&
+                                                    std::abs(time_s - other.time_s) < 2 * minimum_gap_s);
+    }
+  };
+
+  static std::string find_language(const AVStream& stream) { return find_language_tag(get_language_tag(stream)); }
 
   void record_gap(int stream_index, const SeekPoint& last, double next_time_s) {
     if (next_time_s > last.time_s + minimum_gap_s && last.time_s > context_.layout.start_s + minimum_gap_s &&
@@ -91,8 +118,8 @@ class MovedAudioCheck final : public PacketCheck {
     return {std::min(begin, offset - minimum_search_size), std::max(end, offset + minimum_search_size)};
   }
 
-  /// Returns the audio stream that begins when `stream_index` ends with the PES packet at `offset`.
-  std::optional<LateStream> find_successor(int stream_index, std::int64_t offset) const {
+  /// Returns a move to each audio stream that begins when `stream_index` ends with the PES packet at `offset`.
+  std::vector<Move> list_possible_moves(int stream_index, std::int64_t offset) const {
     std::int64_t packet_size = 0;
     check_libav_call(av_opt_get_int(context_.demuxer.get_format().priv_data, "ts_packetsize", 0, &packet_size),
                      "get ts_packetsize");
@@ -106,45 +133,51 @@ class MovedAudioCheck final : public PacketCheck {
         start.packet_count += *packet->time_s < *start.packet.time_s + minimum_gap_s ? 1 : 0;
       }
     }
+    std::vector<Move> moves;
     for (const auto& [id, start] : starts) {
       if (last && id != last->packet_id && start.packet_count >= minimum_packet_count &&
           std::abs(*start.packet.time_s - *last->time_s) < minimum_gap_s &&
           std::ranges::count(context_.corrections.late_streams, id, &LateStream::id) == 0 &&
-          !is_separate_track(id, stream_index) && is_audio_stream(start.packet)) {
-        return LateStream{id, start.packet.offset, last->packet_id};
+          !is_separate_track(id, stream_index)) {
+        if (const std::optional<std::string> language = read_audio_language(start.packet)) {
+          moves.push_back({{id, start.packet.offset, last->packet_id},
+                           *start.packet.time_s,
+                           language == find_language(context_.demuxer.get_stream(stream_index))});
+        }
       }
     }
-    return std::nullopt;
+    return moves;
   }
 
   /// Whether the PID `id` has another language than `stream_index`, or plays beside it anywhere in the film.
   bool is_separate_track(int id, int stream_index) const {
-    const std::string language = find_language_tag(get_language_tag(context_.demuxer.get_stream(stream_index)));
+    const std::string language = find_language(context_.demuxer.get_stream(stream_index));
     return std::ranges::any_of(streams_, [&](const auto& entry) {
       const AVStream& other = context_.demuxer.get_stream(entry.first);
-      const std::string other_language = find_language_tag(get_language_tag(other));
+      const std::string other_language = find_language(other);
       const bool has_other_language = !language.empty() && !other_language.empty() && other_language != language;
       return other.id == id && (has_other_language || entry.second.coverage.measure_overlap_s(
-                                                          streams_.at(stream_index).coverage) > minimum_gap_s);
+                                                          streams_.at(stream_index).coverage) > maximum_move_overlap_s);
     });
   }
 
-  /// Whether the program map table or the content that follows `first` makes its PID audio, and not subtitles or data.
-  bool is_audio_stream(const TransportPacket& first) const {
+  /// Returns the language of the PID of `first`, which may be empty. Returns nullopt unless the program map table or
+  /// the content that follows `first` makes that PID audio, and not subtitles or data.
+  std::optional<std::string> read_audio_language(const TransportPacket& first) const {
     BlockCache& source = context_.demuxer.get_source();
     FormatInput input(source, ByteRange{first.offset, source.get_size()});
     if (input.open_format(*context_.demuxer.get_format().iformat, 0) < 0) {
-      return false;
+      return std::nullopt;
     }
     // A probe would end before the stream's first frames at a high bit rate.
     input.limit_read_size(get_search_range(first.offset).end - first.offset);
     while (const Packet packet = input.read_packet()) {
       if (const AVStream& stream = *list_streams(*input.get_format())[packet->stream_index];
           stream.id == first.packet_id && stream.codecpar->codec_type == AVMEDIA_TYPE_AUDIO) {
-        return true;
+        return find_language(stream);
       }
     }
-    return false;
+    return std::nullopt;
   }
 
   double video_time_s_ = 0;

@@ -4,6 +4,7 @@
 #include "media/container/index/indexer.hpp"
 #include "media/container/index/late_streams.hpp"
 #include "media/container/scan/audio_checks.hpp"
+#include "media/container/scan/moved_audio_check.hpp"
 #include "media/container/scan/packet_checks.hpp"
 #include "media/container/scan/time_coverage.hpp"
 
@@ -38,13 +39,17 @@ struct PlayedContent {
   std::int64_t audio_track_count = 0;
   std::int64_t subtitle_track_count = 0;
   std::int64_t jump_count = 0;
+  /// The PIDs that continue an audio track.
+  std::int64_t move_count = 0;
 
-  /// Audio that has moved to another PID joins its track, so only the duration of the sound must stay.
+  /// Audio that has moved to another PID joins its track, so only the duration of the sound must stay, less the
+  /// time for which both PIDs carry it.
   bool lacks_content_of(const PlayedContent& previous) const {
     // Each range between two jumps can lose a slot at either end when it is shifted.
     const double tolerance_s = 2 * TimeCoverage::slot_duration_s * static_cast<double>(1 + jump_count);
+    const double overlap_s = maximum_move_overlap_s * static_cast<double>(move_count - previous.move_count);
     return video_duration_s < previous.video_duration_s - tolerance_s ||
-           audio_duration_s <
+           audio_duration_s + overlap_s <
                previous.audio_duration_s - tolerance_s * static_cast<double>(previous.audio_track_count) ||
            subtitle_track_count < previous.subtitle_track_count;
   }
@@ -92,7 +97,9 @@ PlayedContent check_index(SourceReader& film, const MediaIndex& index, IndexCorr
   check_indexed_audio(demuxer, context);
 
   PlayedContent content{.video_duration_s = coverages.at(demuxer.get_video_stream().index).measure_duration_s(),
-                        .jump_count = std::ssize(state.layout.timestamp_jumps)};
+                        .jump_count = std::ssize(state.layout.timestamp_jumps),
+                        .move_count = std::ranges::count_if(
+                            state.layout.late_streams, [](const LateStream& late) { return late.continued_id != 0; })};
   for (const Rendition& rendition : index.info.renditions) {
     if (rendition.kind == RenditionKind::audio) {
       content.audio_duration_s += coverages.at(state.layout.get_track(rendition).stream_index).measure_duration_s();
