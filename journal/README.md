@@ -17,7 +17,12 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [A catalogue of 10,000 films](large-catalogue.md)
 - [Upgrades](upgrades.md)
 - [Revocation](revocation.md)
+- [What access cannot be ended](access-limits.md), and [postdated tokens](postdated-tokens.md)
 - [Members' progress and devices](member-state.md)
+- [Dating a position by its event](event-timestamps.md)
+- [Members' state in fixed replica sets](member-replica-sets.md)
+- [What a retiring host hands over](retirement-handover.md)
+- [A backup as a join](backup-join.md)
 
 ## The fleet
 
@@ -69,6 +74,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [What samples of a file cannot show](sampled-indexing.md)
 - [Audio in the scan, and damage that reaches `source`](scanned-audio.md)
 - [Cutting the timeline at keyframes, and choosing seek points](keyframe-timeline.md)
+- [Checking the scan's corrections](checked-corrections.md)
 - [The source rendition](source-rendition.md)
 - [An independent trial of the media fixes](media-trial.md)
 - [Making `source` on request](source-on-request.md)
@@ -83,6 +89,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 
 ## Swarms
 
+- [One owner for each torrent](torrent-owner.md)
 - [Choosing the requests to the swarm](swarm-scheduler.md)
 - [Scheduling for real clients](bursty-peers.md)
 - [What spare throughput fetches](prefetch-order.md)
@@ -110,6 +117,8 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [The page on a TV](tv-page.md)
 - [Plain links](plain-links.md)
 - [Adaptive links](adaptive-links.md)
+- [What each player is offered](link-offers.md)
+- [The hosts' holds and nginx's timeouts](link-timeouts.md)
 - [Stock viewers in the simulator](stock-viewers.md)
 - [Any host serves any link](link-failover.md)
 - [Links across a profile move](link-translation.md)

@@ -108,7 +108,7 @@ TEST_P(SiteFaultTest, SeeksEndInTimeWhileOneHostIsSlowAndOthersRestart) {
 
 INSTANTIATE_TEST_SUITE_P(Sites, SiteFaultTest, testing::Range(0, site_count));
 
-// An expected failure; see docs/known-issues.md.
+// An expected failure; see the README's known issues.
 TEST_F(CoordinationTest, HostThatIsNoLongerSlowTakesItsFilmBackWithoutReplacingItsRuns) {
   start_hosts(4);
   const int owner = find_owner();

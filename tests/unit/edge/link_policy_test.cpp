@@ -454,7 +454,7 @@ TEST_F(LinkPolicyTest, SwitchWaitsForAHeldRequestAndKeepsTheOrderOfItsOwn) {
   EXPECT_THAT(started_renditions, ElementsAre("1080p", "360p"));
 }
 
-// An expected failure; see docs/known-issues.md.
+// An expected failure; see the README's known issues.
 TEST_F(LinkPolicyTest, AbandonedSwitchToAHigherRenditionWithAShortBufferCausesNoStall) {
   play_segment("720p");
   Request& abandoned = begin_request("1080p", next_index);

@@ -120,7 +120,7 @@ TEST(PlaylistTest, AdaptiveLinkOmitsTranscodesThatDeclareAHigherPeakThanTheSourc
   EXPECT_EQ(list_link_videos_beside(6'000'000, "avc1.640028", 6'500'000), "1080p: 720p source 480p 360p");
 }
 
-// An expected failure; see docs/known-issues.md.
+// An expected failure; see the README's known issues.
 TEST(PlaylistTest, AdaptiveLinkBeginsWithOneSegmentAlthoughTheFirstKeyframeIntervalIsLong) {
   FilmInfo info{{.frame_count = 5 * 48}, build_video_ladder(1920, 1080)};
   info.timeline.set_cuts({.first_frames = {0, 48, 96, 144, 192}, .seek_points = {SegmentIndex(0)}});
