@@ -34,6 +34,11 @@ missing hosts (A and B confirm; a reader that suspects both asks C and D).
 | Three hosts, two down | The same | Neither |
 | Two sites, one down | The other carried on, and could be stale | About half of the members are unknown, until the site returns or is forgotten |
 | A read | Six calls, or 48 | Three calls |
+| `GET` of a film's progress, p50 and p99 | 5.6 and 14.7 ms | 5.5 and 12.1 ms |
+| `PUT`, p50 and p99 | 38.9 and 81.6 ms | 50.0 and 85.3 ms |
+
+The times are from one run of 300 alternating requests each, to two fleets of three hosts on three cores of a machine with a load of about 90. A `PUT` mostly waits for the journal's
+next write, so the order of the requests may explain that difference; it was not investigated.
 
 ## Wrong guesses
 
