@@ -1,5 +1,7 @@
 // When the source of a removed or released film leaves a disk.
 
+#include <gtest/gtest-spi.h>
+
 #include "library_fleet.hpp"
 
 namespace playhead {
@@ -229,6 +231,18 @@ TEST_F(TrashTest, TrashIsListedWhileAnyHostHasItWhateverTheClockAndTheFleetsSize
               testing::AllOf(testing::SizeIs(6), testing::Each(testing::Field(&RemovedFilm::copy_count, 2))));
   std::ranges::for_each(films, [this](const FilmId& film) { remove_film(film, PinStatus::purged); });
   EXPECT_THAT(list_films(), testing::IsEmpty());
+}
+
+TEST_F(TrashTest, CopyThatIsLostWithItsDiskIsReplaced) {
+  start_hosts(2);
+  const FilmId film = keep_film();
+  remove_film(film);
+  restart_host(1, [&] { fs::remove_all(get_data_directory(1)); });
+  time.advance(days(1));
+
+  const std::size_t copy_count = count_copies(film).first;
+  // Expected to fail: the trash has no owner that would repair it.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copy_count, 2), "copy_count");
 }
 
 TEST_F(TrashTest, HostWithFreeSpaceIsPreferredToOneWithTrash) {
