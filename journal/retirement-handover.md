@@ -25,3 +25,9 @@ unread, a refusal counted as a copy, a lost host did not count, and a copy witho
 | Finding the trash after growth | Ask every host | Move it to the film's first hosts: `undelete` would fail until it has moved |
 
 None of the rejected options was built.
+
+## Result
+
+One run on four shared cores: 30 real hosts with 60 uploads of 1 MB, of which 10 were removed, and 30 replaced posters. Fifteen hosts retired at
+once under three viewers, which left the other libraries 80% full, and each disk was deleted as its `retire` ended. The retirements took 6 to 15 s. Every film had
+three copies, all removed films were undeleted, and no poster, position or viewer's request (of 46) was lost. The films were small, so this says nothing about the time for a real library.

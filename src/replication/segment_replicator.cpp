@@ -22,6 +22,11 @@ constexpr std::int64_t shards_per_iteration = 100;
 constexpr std::int64_t shards_per_call = 100;
 constexpr std::size_t max_background_call_count = 8;
 
+std::optional<HostId> find_remote_substitute(const HostDirectory& hosts, const SegmentShard& shard) {
+  const std::optional<HostId> substitute = hosts.find_substitute_replica(shard);
+  return substitute == hosts.get_local_host().id ? std::nullopt : substitute;
+}
+
 }  // namespace
 
 std::size_t SegmentReplicator::Offer::count_copies(SegmentIndex index) const {
@@ -44,10 +49,7 @@ void SegmentReplicator::start() {
 void SegmentReplicator::replicate_segment(const SegmentKey& key) {
   Offer offer{{key.track}};
   offer.content.segments.insert(key.index);
-  if (const auto substitute = hosts_.find_substitute_replica(SegmentShard(key));
-      substitute != hosts_.get_local_host().id) {
-    offer.substitute = substitute;
-  }
+  offer.substitute = find_remote_substitute(hosts_, SegmentShard(key));
   loop_.spawn(replicate_shards({{SegmentShard(key), offer}}, true));
 }
 
@@ -70,6 +72,9 @@ Task<> SegmentReplicator::send_queued_offers() {
       if (store_.get_table().contains(key)) {
         offers.try_emplace(SegmentShard(key), Offer{{key.track}}).first->second.content.segments.insert(key.index);
       }
+    }
+    for (auto& [shard, offer] : offers) {
+      offer.substitute = find_remote_substitute(hosts_, shard);
     }
     co_await replicate_shards(std::move(offers), false);
   }
@@ -202,6 +207,10 @@ std::uint64_t SegmentReplicator::compute_replicas_digest(const SegmentShard& sha
 Task<> SegmentReplicator::replicate_shards(Offers offers, bool is_urgent) {
   const std::int64_t hosts_version = hosts_.get_version();
   for (auto& [shard, offer] : co_await send_offers(std::move(offers), is_urgent)) {
+    // The pass over the shards leaves the substitute out.
+    if (offer.substitute && !offer.confirmations.contains(*offer.substitute)) {
+      std::ranges::for_each(offer.content.list_keys(), std::bind_front(&SegmentReplicator::queue_offer, this));
+    }
     if (!co_await remove_surplus_replicas(shard, std::move(offer), hosts_version)) {
       offered_replicas_.erase(shard);
       has_unfinished_offers_ = true;

@@ -130,10 +130,15 @@ TEST_F(RetirementTest, LostHostCountsUntilItIsForgotten) {
 
 TEST_F(RetirementTest, HostThatRetiresUnannouncedIsNoReplacement) {
   start_hosts(2);
-  keep_film();
-  get_host(0).hosts.mark_retiring();
+  Host& host = get_host(0);
+  PosterStore& posters = host.manager.get_posters();
+  time.run_task(host.loop, posters.save_poster(keep_film(), Bytes(std::string("image"))));
+  host.hosts.mark_retiring();
   get_host(1).hosts.mark_retiring();
-  EXPECT_FALSE(wait_for_handover(0));
+  EXPECT_EQ(time.run_task(host.loop, posters.hand_over_files()), 1);
+
+  restart_host(1);
+  EXPECT_EQ(time.run_task(host.loop, posters.hand_over_files()), 0);
 }
 
 TEST_F(RetirementTest, PinnedCopyOfAnUnlistedFilmMoves) {

@@ -154,7 +154,11 @@ TEST_F(SiteSegmentsTest, NewSegmentsGetTwoCopiesWhileASiteIsSilent) {
   start_hosts(host_count);
   kill_site(2);
   time.advance(1min);
-  publish_segments(60);
+  publish_segments(30);
+  // The first offers of these fail.
+  set_isolated(0, true);
+  publish_segments(30);
+  set_isolated(0, false);
   time.advance(1min);
   for (const SegmentKey& key : keys) {
     EXPECT_GE(find_copies(key).size(), 2) << key.index.value;
