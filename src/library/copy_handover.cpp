@@ -13,6 +13,29 @@ bool has_chunks(const HostCopy& copy, const CopyChunks& chunks, const SourceFile
           std::ranges::all_of(needed->second, [stored](SegmentRange range) { return stored->contains(range); }));
 }
 
+/// Returns nullopt if `host` does not answer. One of release 0.4.0 adopts nothing, but may have the copy already.
+Task<std::optional<AdoptionState>> request_adoption(const LibraryContext& context, HostId host,
+                                                    AdoptionRequest request) {
+  try {
+    co_return co_await context.rpc.call(host, adopt_copy_method, request, {library_call_timeout});
+  } catch (const Error& error) {
+    context.hosts.report_call_error(host, error);
+    if (error.get_code() != ErrorCode::protocol_mismatch) {
+      co_return std::nullopt;
+    }
+  }
+  const VerifyCopyRequest verification{request.copy.film, request.maximum_age, request.copy.source};
+  const auto copy = co_await context.hosts.try_call(host, verify_copy_method, verification, {library_call_timeout});
+  if (!copy) {
+    co_return std::nullopt;
+  }
+  if (copy->chunks != request.chunks || copy->is_disk_failing ||
+      !copy->has_pins(list_copy_pins(request.copy, request.manifest.entry).pins)) {
+    co_return AdoptionState::refused;
+  }
+  co_return copy->is_verified ? AdoptionState::held : AdoptionState::pending;
+}
+
 bool is_in_trash(Retention retention) {
   return retention == Retention::trash || retention == Retention::reclaimable_trash;
 }
@@ -127,7 +150,7 @@ Task<CopyHandover::Holders> CopyHandover::offer_copy(CopyKey copy, CopyChunks ch
       break;
     }
     const AdoptionRequest request{copy, chunks, *manifest, context_.loop.now() - start_time_};
-    const auto state = co_await context_.hosts.try_call(host, adopt_copy_method, request, {library_call_timeout});
+    const auto state = co_await request_adoption(context_, host, request);
     has_silent_host = has_silent_host || !state;
     pending_count += state == AdoptionState::pending ? 1 : 0;
     if (state == AdoptionState::held) {

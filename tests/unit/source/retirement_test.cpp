@@ -102,6 +102,20 @@ TEST_F(RetirementTest, TrashWaitsForRoomOrAPurge) {
   EXPECT_TRUE(wait_for_handover(0));
 }
 
+TEST_F(RetirementTest, HostThatCannotAdoptCountsOnlyWithACopyOfItsOwn) {
+  start_hosts(1);
+  remove_film(keep_film());
+  start_hosts(2);
+  remove_film(keep_film());
+  get_host(1).rpc->register_method(adopt_copy_method, [](const AdoptionRequest&, const RpcContext&) -> AdoptionState {
+    throw Error(ErrorCode::protocol_mismatch, "release 0.4.0 has no such method");
+  });
+  drain_host(0, true);
+
+  EXPECT_FALSE(wait_for_handover(0));
+  EXPECT_THAT(count_uncopied(0), Pair(0, 1));
+}
+
 TEST_F(RetirementTest, DamagedCopyIsNoReplacement) {
   start_hosts(2);
   const std::array films{keep_film(), keep_film()};
