@@ -54,6 +54,8 @@ next write, so the order of the requests may explain that difference; it was not
   retirement would close that.
 - **`src/members/previous_release`** is the mechanism of 0.4.0, for the time of a rolling upgrade, with its faults. Delete it, `has_previous_placement` and `HostInfo::has_replica_sets` after this release.
 - A new host that meets an etcd without data before the others have registered again creates sets of its own. It answers "empty" until it meets the others; nothing is lost.
+- **A replaced host must still be forgotten** if its group has no quorum without it; see [the bug](bugs/rd1-replaced-host-blocks-members-state.md).
+- With one of two sites down, a device's URL needs two records, so about a quarter work. The player's record never changes, so any one replica that has it could answer.
 - The time of a move, and the first sets of a fleet of thousands of hosts (64 rounds of calls to all of them), are not measured.
 
 ## The histories

@@ -111,6 +111,9 @@ bool GroupMove::is_fleet_complete(const Votes& votes) const {
   for (const Vote& vote : std::views::values(votes)) {
     previous_host_count = std::max(previous_host_count, vote.previous_host_count);
   }
+  if (previous_host_count == 0 && context_.table.is_restoring()) {
+    return true;
+  }
   // The previous release has each write on two hosts, so one failure need not leave a sealed group unavailable.
   const std::size_t tolerated_count = find_latest_proposal(votes) ? 1 : 0;
   const HostDirectory& hosts = context_.hosts;

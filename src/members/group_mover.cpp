@@ -43,6 +43,9 @@ bool GroupMover::needs_move(int group) const {
 
 std::size_t GroupMover::find_local_rank(int group) const {
   const ReplicaSet& set = context_.table.get_set(group);
+  if (set.epoch == 0 && context_.table.is_restoring()) {
+    return 0;
+  }
   // Every host votes on a first set, so one host proposes them all, and only that one connects to the whole fleet.
   const std::vector<HostId> hosts = set.epoch == 0 ? context_.hosts.rank_hosts("member-groups", member_replica_count)
                                                    : context_.planner.list_candidates(group);

@@ -68,6 +68,25 @@ bool GroupTable::is_serving(int group, const ReplicaSet& set) const {
   return get_set(group) == set && is_replica(group) && !get_state(group).accepted;
 }
 
+bool GroupTable::is_readable(int group, const ReplicaSet& set) const {
+  const std::optional<Proposal>& accepted = get_state(group).accepted;
+  if (!accepted || get_set(group) != set || !is_replica(group)) {
+    return is_serving(group, set);
+  }
+  // If `set` needs this host's vote, no other successor can be chosen without it.
+  const auto needs_local_host = [this](const ReplicaSet& checked) {
+    const Replica* replica = checked.find_replica(hosts_.get_local_host().id);
+    return replica != nullptr && replica->disk_id == disk_id_ && checked.get_write_quorum() == checked.replicas.size();
+  };
+  return needs_local_host(set) && needs_local_host(accepted->successor);
+}
+
+void GroupTable::mark_restoring() {
+  if (!std::exchange(is_restoring_, true)) {
+    callbacks_.notify();
+  }
+}
+
 bool GroupTable::supersedes(const ReplicaSet& set, const ReplicaSet& other) const {
   if (set.created_at == other.created_at || set.epoch == 0 || other.epoch == 0) {
     return std::pair(set.epoch, set.nonce) > std::pair(other.epoch, other.nonce);

@@ -28,6 +28,11 @@ class GroupTable {
   bool is_replica(int group) const;
   /// Returns whether `set` is the group's set, and this host is a replica of it that has not sealed it.
   bool is_serving(int group, const ReplicaSet& set) const;
+  /// Like is_serving(), and also true if the successor can confirm no write without this host.
+  bool is_readable(int group, const ReplicaSet& set) const;
+  /// An operator restores a backup here, so the groups without a set are created although hosts are lost.
+  void mark_restoring();
+  bool is_restoring() const { return is_restoring_; }
   /// Whether the groups without a replica set may have shards on any host, as release 0.4.0 places them.
   bool has_previous_placement() const { return has_previous_placement_; }
   /// Returns whether the group's shards are still read and written there.
@@ -68,6 +73,7 @@ class GroupTable {
   std::vector<GroupState> groups_;
   bool has_previous_placement_ = false;
   bool has_copied_from_peer_ = false;
+  bool is_restoring_ = false;
   std::int64_t version_ = 0;
   std::int64_t saved_version_ = 0;
   bool is_save_requested_ = false;

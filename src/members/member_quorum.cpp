@@ -10,6 +10,15 @@ namespace {
 constexpr Duration move_timeout = 5s;
 constexpr std::size_t sampled_peer_count = 2;
 
+Error make_refusal(const HostDirectory& hosts) {
+  std::string message = "too few of the hosts that store the member's state answer";
+  if (!hosts.get_lost_hosts().empty()) {
+    message +=
+        "; an operator must start each lost host or, even if it is replaced, run `playhead status --forget HOST`";
+  }
+  return {ErrorCode::no_quorum, message};
+}
+
 }  // namespace
 
 MemberQuorum::MemberQuorum(Rpc& rpc, const MemberContext& context, MemberShards& shards)
@@ -81,7 +90,7 @@ Task<std::optional<MemberQuorum::Replies>> MemberQuorum::call_quorum(WithPayload
     }
     if (table.get_set(group) == set) {
       if (!may_succeed_soon || is_overdue) {
-        throw Error(ErrorCode::no_quorum, "too few of the hosts that store the member's state answer");
+        throw make_refusal(context_.hosts);
       }
       co_await backoff.wait(loop);
     }

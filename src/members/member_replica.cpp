@@ -90,7 +90,8 @@ ShardReply MemberReplica::make_reply(const ShardRequest& request) const {
 Task<WithPayload<ShardReply>> MemberReplica::serve_read(ShardRequest request) {
   table_.learn_set(table_.get_group(request.shard), request.set);
   const MemberShards::Content content = co_await shards_.read_fields(request.shard, request.prefix);
-  const ShardReply reply = make_reply(request);
+  ShardReply reply = make_reply(request);
+  reply.is_served = table_.is_readable(table_.get_group(request.shard), request.set);
   co_return WithPayload<ShardReply>{reply, reply.is_served ? content.text : Bytes()};
 }
 

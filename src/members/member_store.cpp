@@ -127,6 +127,7 @@ Task<> MemberStore::import_fields(std::string text,
     }
     return encoded;
   });
+  parts_->table.mark_restoring();
   for (const auto& [shard, shard_text] : texts) {
     co_await write_text(shard, shard_text, true);
     co_await parts_->lost_shards.set_lost(shard, false);

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "core/file.hpp"
 #include "member_fleet.hpp"
 
 namespace playhead {
@@ -277,6 +278,45 @@ TEST_F(ReplicaSetTest, ANewHostDoesNotTakeAFleetWhoseOnlyHostIsLostForAnEmptyOne
   EXPECT_THAT(list_wrong_records(1), IsEmpty());
 }
 
+TEST_F(ReplicaSetTest, ARestoreWorksAfterAllHostsHaveBeenLostAndReplaced) {
+  fill_fleet(3);
+  const std::string backup = run_task(0, stores.at(0).export_shard(get_member_shard("member-0")));
+  write(0, "member-0", 2);
+  kill_hosts({0, 1, 2});
+  time.advance(20s);
+  std::ranges::for_each(std::array{3, 4, 5, 6}, [this](int number) { start(number); });
+  time.advance(1min);
+  EXPECT_THAT([this] { read(3, "member-0"); }, testing::ThrowsMessage<Error>(testing::HasSubstr("status --forget")));
+
+  const auto import_backup = [&] {
+    return start_task(get_host(3).loop, stores.at(3).import_fields(backup, [](auto&&...) { return true; }));
+  };
+  // The command repeats a refused import.
+  import_backup();
+  time.advance(15s);
+  time.run_task(get_host(3).loop, import_backup().get());
+
+  EXPECT_EQ(read(4, "member-0"), "1");
+  grow_to(7);
+  time.advance(90s);
+  EXPECT_THAT(list_wrong_records(4), IsEmpty());
+}
+
+TEST_F(ReplicaSetTest, TheOnlyHostStaysReadableIfASecondDiesWhileItJoins) {
+  network.set_conditions({5ms, 20ms});
+  group_count = 1;
+  fill_fleet(1);
+  launch(1);
+  const auto is_sealed = [this] {
+    return read_file(get_data_directory(0) / "members/groups").find("successor") != std::string::npos;
+  };
+  ASSERT_TRUE(time.advance_until(is_sealed, 1min));
+  kill_hosts({1});
+  ASSERT_TRUE(is_sealed());
+  EXPECT_THAT(list_wrong_records(0), IsEmpty());
+  EXPECT_THROW(write(0, "new", 1), Error);
+}
+
 TEST_F(ReplicaSetTest, EveryStepOfARollingUpgradeAcceptsAndKeepsWrites) {
   constexpr int host_count = 7;
   has_replica_sets = false;
@@ -315,7 +355,7 @@ TEST_F(ReplicaSetTest, AnUpgradeFormsNoSetsWhileHostsWithRecordsAreMissing) {
   EXPECT_THAT(list_wrong_records(0), IsEmpty());
 }
 
-/// Wrong answers that are known. Each test is expected to fail, and must be changed when it no longer does.
+/// Known faults. Each test is expected to fail, and must be changed when it no longer does.
 class MemberLimitTest : public ReplicaSetTest {
  public:
   void expect_refusal_or(int number, const std::string& value) {
@@ -353,6 +393,17 @@ TEST_F(MemberLimitTest, ANewHostDoesNotTakeAnEtcdThatHasLostItsDataForANewFleet)
   start(0);
   time.advance(30s);
   EXPECT_EQ(read(1, "ada"), "1");
+}
+
+TEST_F(MemberLimitTest, TwoHostsStoreWritesAgainOnceTheLostOneIsReplaced) {
+  fill_fleet(2);
+  kill_hosts({1});
+  start(2);
+  time.advance(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(write(0, "ada", 1)), "status --forget");
+  forget_host(1);
+  time.advance(15s);
+  write(0, "ada", 1);
 }
 
 TEST_F(MemberLimitTest, TwoHostsThatCrashDuringTheirRetirementsStayReplicas) {
