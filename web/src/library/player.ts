@@ -275,7 +275,9 @@ export class Player extends EventTarget {
       signal: closing.signal,
       createAssRenderer: this.#createAssRenderer,
       onChange: () => closing.signal.aborted || this.#update(),
-      onSubtitlesChosen: (id) => this.selectSubtitleTrack(id),
+      // The selected id only undoes a guess of the browser, and is no choice.
+      onSubtitlesChosen: (id) =>
+        id === this.#tracks.subtitleTrack ? this.#selectTracks({}) : this.selectSubtitleTrack(id),
       onFailure: (error) => closing.signal.aborted || void this.#handleFailure(error),
     });
     engine.selectTracks(this.#tracks);
