@@ -48,6 +48,7 @@ inline constexpr auto data_directory_entries = std::to_array<DataDirectoryEntry>
     {"removal-reserve"},
     {"remux-slots"},
     {"reservations"},
+    {"restore-marker"},
     {"secret"},
     {"source"},
 });
