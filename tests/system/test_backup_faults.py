@@ -27,13 +27,15 @@ def test_a_backup_has_all_of_the_members_state_that_can_be_read(environment, tmp
     host = cluster.hosts[0]
     film = make_synthetic_film(tmp_path / "Film.mkv", duration_s=600, size_bytes=4_000_000)
     path = "/v1/me/films/" + get_output(run_on_host(host, "add", film.path)).strip()
-    headers = [{"Authorization": f"Bearer {host.make_token('viewer', '--member', f'm{n}')}"} for n in range(12)]
+    headers = [{"Authorization": f"Bearer {host.make_token('viewer', '--member', f'm{n}')}"} for n in range(40)]
     for own_headers in headers:
         host.call_api("PUT", path, headers=own_headers, json={"position_s": 77})
     for lost in cluster.hosts[2:]:
         lost.kill()
     wait_until(lambda: len(host.list_events("host_lost")) >= 3, "the loss of three hosts")
-    readable_count = sum(host.send_request("GET", path, None, headers=own_headers).ok for own_headers in headers)
+    readable_count = sum(
+        host.call_api("GET", path, headers=own_headers)["is_progress_known"] for own_headers in headers
+    )
 
     run_on_host(host, "backup", backup, "--timeout", "2")
 
