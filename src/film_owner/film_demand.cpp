@@ -95,10 +95,8 @@ void FilmDemand::record_loss(const RenditionId& rendition, SegmentIndex lost_ind
 
 std::map<RenditionId, PlacementCause> FilmDemand::take_causes() {
   if (const bool is_unplanned = film_.is_source_unplanned();
-      std::exchange(is_source_unplanned_, is_unplanned) != is_unplanned) {
-    record_cause(
-        {source_rendition},
-        {.name = "operator", .detail = is_unplanned ? "the film has become kept" : "the film is no longer kept"});
+      std::exchange(is_source_unplanned_, is_unplanned) && !is_unplanned) {
+    record_cause({source_rendition}, {.name = "operator", .detail = "the film is no longer kept"});
   }
   if (std::exchange(has_loss_, false)) {
     playheads_.drop_passed_segments(film_.loop.now());
