@@ -5,6 +5,6 @@
   viewing were recorded by nobody.
 - **Cause:** 0.4.0 leaves that to the attached host, and an upgraded host recorded only what it had accepted itself.
 - **Fix:** A replica dates a write that arrives without a date, and records it if it is attached.
-- **Test:** The tester's script with the programs of 0.4.0, which CI does not have. It passed one of two runs on an
-  overloaded machine; the other read position 0 for some viewing, and that was not traced.
+- **Test:** The tester's script with the programs of 0.4.0, which CI does not have. It passed three of four runs;
+  the other, on an overloaded machine, read position 0 for some viewing, and that was not traced.
 - **Cost:** None.
