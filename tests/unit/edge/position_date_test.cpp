@@ -139,6 +139,7 @@ TEST_F(PositionDateTest, AnUnsavedHeartbeatDoesNotReplaceASeekAtAHostWhoseClockI
     ASSERT_EQ(send_statement(viewing, viewing.hosts[0]), "ok");
     cluster.time.advance(1s);
   }
+  viewing.statement.state = PlaybackState::paused;
   ASSERT_EQ(seek(viewing, viewing.hosts[1], 400), "ok");
   // The hosts of this test share a clock, so the seek's write is repeated with a later date.
   const std::string key = identify_member({.subject = "ada"}, "").value + "/position/film";
