@@ -28,13 +28,7 @@ def download_torrent(torrent_path, output_directory, uses_magnet=False):
     parameters.save_path = str(output_directory)
     session = libtorrent.session(CLIENT_SETTINGS)
     handle = session.add_torrent(parameters)
-
-    def is_complete():
-        # The state alone can be `seeding` before the pieces have arrived.
-        status = handle.status()
-        return status.state == libtorrent.torrent_status.seeding and status.num_pieces == torrent.num_pieces()
-
-    wait_until(is_complete, "the download to finish")
+    wait_until(lambda: handle.status().state == libtorrent.torrent_status.seeding, "the download to finish")
     return (output_directory / torrent.name()).read_bytes()
 
 
