@@ -19,7 +19,7 @@ constexpr double min_send_buffer_size = 10 << 10;
 constexpr std::int64_t max_send_buffer_size = 500 << 10;
 /// The limit also pays for the TCP/IP header of each packet, and for that of acknowledging each batch of requests.
 constexpr double header_size = 40;
-constexpr double max_packet_size = 1460;
+constexpr double limiter_packet_size = 1460;
 constexpr std::int64_t leecher_request_size = 16 << 10;
 
 }  // namespace
@@ -70,7 +70,7 @@ void LibtorrentLimiter::flush_connection(Connection& connection) {
       return;
     }
     const double scale = environment_.overhead_scale;
-    credit_ -= header_size * scale * std::ceil(static_cast<double>(unsent_size) / (max_packet_size * scale));
+    credit_ -= header_size * scale * std::ceil(static_cast<double>(unsent_size) / (limiter_packet_size * scale));
     connection.quota -= unsent_size;
     connection.buffered_size -= unsent_size;
     connection.meter.current_size += unsent_size;

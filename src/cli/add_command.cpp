@@ -18,7 +18,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration indexing_poll_interval = 100ms;
+constexpr Duration add_poll_interval = 100ms;
 
 void print_videos(const Json& videos, std::FILE* output) {
   Table table{{"INDEX", "BYTES", "FILM", "PATH"}};
@@ -52,7 +52,7 @@ bool is_torrent(const std::string& argument) {
 /// Prints why peers are missing. `timeout` applies while no peer supplies the film.
 void poll_until_indexed(const std::function<Json()>& fetch_description, Duration timeout) {
   TimePoint progress_time = std::chrono::steady_clock::now();
-  for (std::string printed_detail;; std::this_thread::sleep_for(indexing_poll_interval)) {
+  for (std::string printed_detail;; std::this_thread::sleep_for(add_poll_interval)) {
     const Json description = fetch_description();
     if (description.at("state") == "failed") {
       throw Error::from_json(description.at("failure"));

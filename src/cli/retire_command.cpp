@@ -9,7 +9,7 @@
 namespace playhead {
 namespace {
 
-constexpr Duration poll_interval = 1s;
+constexpr Duration retirement_poll_interval = 1s;
 
 std::string format_progress(const Json& progress) {
   const auto get_count = [&](const char* name) { return progress.value(name, std::int64_t{0}); };
@@ -32,7 +32,7 @@ void retire_host(const ApiCommand& command) {
   const std::string host = command.get_argument("HOST");
   const bool is_json = command.has_argument("--json");
   const auto start_time = std::chrono::steady_clock::now();
-  for (std::string last_line;; std::this_thread::sleep_for(poll_interval)) {
+  for (std::string last_line;; std::this_thread::sleep_for(retirement_poll_interval)) {
     const Json progress = command.call_api({"POST", fmt::format("/v1/hosts/{}/retire", encode_url_component(host))});
     if (const std::string line = is_json ? dump_json(progress) : format_progress(progress);
         std::exchange(last_line, line) != line) {

@@ -47,8 +47,7 @@ Task<HttpResponse> get_web_file(EventLoop& loop, const EdgeOptions& options, con
   };
   const Bytes content = co_await run_blocking(loop, read_content);
   // The pages' URLs are relative, so they break below "/operator/".
-  if (const std::string& target = request.http.target;
-      !names.empty() && target.substr(0, target.find('?')).ends_with('/')) {
+  if (const std::string& target = request.http.target; !names.empty() && get_target_path(target).ends_with('/')) {
     co_return HttpResponse{308, {{"Location", "../" + names.back()}}};
   }
   co_return HttpResponse{200,

@@ -10,13 +10,13 @@ namespace {
 
 /// Release 0.4.0 has another name for it, so its hosts, whose corrections can lose tracks, never scan for newer ones.
 constexpr RpcMethod<std::pair<FilmId, ProfileId>, ScanResult> scan_method{"library.scan_source"};
-constexpr Duration poll_timeout = 10s;
+constexpr Duration scan_poll_timeout = 10s;
 /// A scan is cancelled this long after the last request for it.
 constexpr Duration scan_lifetime = 1min;
 constexpr Duration scan_hang_timeout = 30min;
 /// A film of 80 GB takes a quarter of an hour.
 constexpr double maximum_bytes_per_second = 100e6;
-constexpr std::int64_t read_ahead_size = 4 << 20;
+constexpr std::int64_t scan_read_ahead_size = 4 << 20;
 /// A pass takes about three messages for each MiB, and a scan has up to ten passes. In MP4 and AVI, each copied
 /// audio track takes passes of its own.
 constexpr std::int64_t source_size_per_message = 32 << 10;
@@ -34,7 +34,7 @@ class PacedFeed final : public SourceFeed {
     co_await loop_.sleep_for(std::max(next_read_time_ - loop_.now(), Duration()), stop);
     const TimePoint start_time = loop_.now();
     const Bytes bytes = co_await source_manager_.read_stored(
-        film_, {range.begin, std::min(range.begin + read_ahead_size, size_)}, stop);
+        film_, {range.begin, std::min(range.begin + scan_read_ahead_size, size_)}, stop);
     if (bytes.empty()) {
       throw Error(ErrorCode::host_unreachable, fmt::format("the library lacks offset {} of the source", range.begin));
     }
@@ -84,7 +84,8 @@ ScanResult parse_scan_result(const RenditionBytes& outputs) {
 Task<ScanResult> request_scan(Rpc& rpc, HostId holder, std::shared_ptr<const FilmRecord> film, std::stop_token stop) {
   while (true) {
     try {
-      co_return co_await rpc.call(holder, scan_method, {film->id, film->get_track_profile()}, {poll_timeout, stop});
+      co_return co_await rpc.call(holder, scan_method, {film->id, film->get_track_profile()},
+                                  {scan_poll_timeout, stop});
     } catch (const Error& error) {
       if (error.get_code() != ErrorCode::hold_timeout) {
         throw;
@@ -114,7 +115,7 @@ Task<ScanResult> ScanService::handle_request(ScanKey key, RpcContext context) {
                                          [this, key] { scans_.extract(key).mapped().cancellation.request_stop(); });
   const Future<ScanResult> result = scans_.at(key).result;
   try {
-    co_await result.get(loop_.now() + poll_timeout / 2, context.stop);
+    co_await result.get(loop_.now() + scan_poll_timeout / 2, context.stop);
   } catch (const Error&) {
     if (!result.is_ready()) {
       throw Error(ErrorCode::hold_timeout, fmt::format("the scan of film {} is in progress", key.first));

@@ -14,7 +14,7 @@ constexpr RpcMethod<WithPayload<std::string>, NoMessage> write_method{"library.w
 
 constexpr auto directory_name = "posters";
 constexpr std::size_t digest_size = 12;
-constexpr Duration transfer_timeout = 10s;
+constexpr Duration poster_transfer_timeout = 10s;
 constexpr Duration delay_per_file = 200ms;
 /// A file is written before the record that names it, and this host's catalogue may be stale.
 constexpr Duration obsolete_file_lifetime = 24h;
@@ -113,8 +113,8 @@ Task<NoMessage> PosterStore::write_file(WithPayload<std::string> request) {
 
 Task<bool> PosterStore::send_file(HostId host, std::string name, Bytes image) {
   const WithPayload<std::string> request{std::move(name), std::move(image)};
-  co_return (
-      co_await context_.hosts.try_call(host, write_method, request, {transfer_timeout, {}, TrafficClass::background}))
+  co_return (co_await context_.hosts.try_call(host, write_method, request,
+                                              {poster_transfer_timeout, {}, TrafficClass::background}))
       .has_value();
 }
 

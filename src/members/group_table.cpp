@@ -7,13 +7,13 @@
 namespace playhead {
 namespace {
 
-constexpr auto file_name = "members/groups";
+constexpr auto groups_file_name = "members/groups";
 /// Takes the caller's digest. The reply is null if the callee has the same.
 constexpr RpcMethod<std::uint64_t, std::optional<std::pair<std::vector<ReplicaSet>, bool>>> list_sets_method{
     "members.list_sets"};
 constexpr Duration copy_interval = 2s;
-constexpr Duration copy_timeout = 1s;
-constexpr std::size_t sampled_peer_count = 8;
+constexpr Duration table_copy_timeout = 1s;
+constexpr std::size_t table_peer_count = 8;
 /// A change of the fleet moves many groups, whose sets then share one write.
 constexpr Duration save_delay = 200ms;
 
@@ -22,13 +22,13 @@ constexpr Duration save_delay = 200ms;
 GroupTable::GroupTable(Rpc& rpc, HostDirectory& hosts, StateFiles files, int group_count, bool has_fleet_history)
     : loop_(rpc.get_loop()), hosts_(hosts), files_(std::move(files)), groups_(group_count) {
   if (!has_fleet_history) {
-    files_.remove_file(file_name);
-  } else if (const std::optional<Json> saved = files_.read_json(file_name)) {
+    files_.remove_file(groups_file_name);
+  } else if (const std::optional<Json> saved = files_.read_json(groups_file_name)) {
     disk_id_ = saved->at("disk_id");
     groups_ = saved->at("groups");
     has_previous_placement_ = saved->at("has_previous_placement");
-  } else if (files_.has_file(file_name)) {
-    log_error("member_state_damaged", {{"file", file_name}});
+  } else if (files_.has_file(groups_file_name)) {
+    log_error("member_state_damaged", {{"file", groups_file_name}});
   } else {
     update_previous_placement(files_.has_file("members"));
   }
@@ -112,7 +112,8 @@ Task<> GroupTable::copy_from_peers(std::vector<HostId> peers) {
   std::erase_if(peers, [this](const HostId& host) {
     return hosts_.is_local(host) || !hosts_.is_reachable(host) || !hosts_.get_hosts().at(host).has_replica_sets;
   });
-  const auto replies = co_await call_hosts(loop_, hosts_, peers, list_sets_method, compute_digest(), {copy_timeout});
+  const auto replies =
+      co_await call_hosts(loop_, hosts_, peers, list_sets_method, compute_digest(), {table_copy_timeout});
   for (const std::optional<Summary>& summary : std::views::values(replies)) {
     has_copied_from_peer_ = true;
     if (summary) {
@@ -181,7 +182,7 @@ Task<> GroupTable::save() {
   const std::tuple snapshot(disk_id_, groups_, has_previous_placement_);
   co_await run_blocking(loop_, [&] {
     const auto& [disk_id, groups, has_previous_placement] = snapshot;
-    files_.write_json(file_name,
+    files_.write_json(groups_file_name,
                       {{"disk_id", disk_id}, {"groups", groups}, {"has_previous_placement", has_previous_placement}});
   });
   saved_version_ = version;
@@ -190,7 +191,7 @@ Task<> GroupTable::save() {
 Task<> GroupTable::copy_periodically() {
   while (true) {
     co_await loop_.sleep_for(copy_interval);
-    if (const std::vector<HostId> peers = hosts_.sample_peers(sampled_peer_count); !peers.empty()) {
+    if (const std::vector<HostId> peers = hosts_.sample_peers(table_peer_count); !peers.empty()) {
       const std::vector<HostId> chosen{peers.at(static_cast<std::size_t>(draw_id()) % peers.size())};
       co_await copy_from_peers(chosen);
     }

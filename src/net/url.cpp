@@ -79,7 +79,7 @@ ParsedTarget parse_target(std::string_view target) {
   if (!target.starts_with('/')) {
     throw Error(ErrorCode::bad_request, "the request target does not begin with \"/\"");
   }
-  const std::string_view path = target.substr(0, target.find('?'));
+  const std::string_view path = get_target_path(target);
   ParsedTarget parsed;
   for (const std::string_view segment : split_non_empty(path, '/')) {
     parsed.path_segments.push_back(decode_component(segment, false));
@@ -92,6 +92,8 @@ ParsedTarget parse_target(std::string_view target) {
   }
   return parsed;
 }
+
+std::string_view get_target_path(std::string_view target) { return target.substr(0, target.find('?')); }
 
 std::string encode_url_component(std::string_view text) {
   std::string encoded(text.size() * 3 + 1, '\0');

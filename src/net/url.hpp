@@ -35,6 +35,8 @@ HostPort parse_host_port(std::string_view text);
 Url parse_url(std::string_view text);
 ParsedTarget parse_target(std::string_view target);
 
+/// Returns `target` without its query, still percent-encoded.
+std::string_view get_target_path(std::string_view target);
 std::string encode_url_component(std::string_view text);
 
 }  // namespace playhead

@@ -6,7 +6,7 @@
 namespace playhead {
 namespace {
 
-constexpr std::size_t maximum_running_count = 8;
+constexpr std::size_t maximum_recovery_count = 8;
 /// The film's next check begins another attempt.
 constexpr Duration metadata_timeout = 2min;
 
@@ -15,7 +15,7 @@ constexpr Duration metadata_timeout = 2min;
 MetainfoRecovery::MetainfoRecovery(const LibraryContext& context, LibraryKeeper& keeper, FilmSourceManager& sources)
     : context_(context),
       sources_(sources),
-      permits_(context.loop, maximum_running_count),
+      permits_(context.loop, maximum_recovery_count),
       keeper_subscription_(keeper.subscribe(std::bind_front(&MetainfoRecovery::handle_check, this))) {}
 
 void MetainfoRecovery::handle_check(const std::shared_ptr<LibraryFilm>& film) {

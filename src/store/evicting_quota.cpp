@@ -11,7 +11,7 @@ namespace {
 /// The reserve, for the catalogue, logs and other programs, is this fraction of the space, up to the maximum.
 constexpr std::int64_t reserve_divisor = 20;
 constexpr std::int64_t maximum_reserve_bytes = 1'000'000'000;
-constexpr Duration measurement_interval = 1s;
+constexpr Duration free_space_interval = 1s;
 /// That of a segment of audio.
 constexpr std::int64_t small_file_size = 32'768;
 /// A smaller fraction of the limit is ordinary fluctuation of the free space.
@@ -98,7 +98,7 @@ Task<> EvictingQuota::update_limit() {
                              ? std::max(get_cache_bytes() + spare_count * small_file_size, get_cache_bytes() * 3 / 4)
                              : std::numeric_limits<std::int64_t>::max();
   }
-  next_measurement_time_ = loop_.now() + measurement_interval;
+  next_measurement_time_ = loop_.now() + free_space_interval;
 }
 
 Task<> EvictingQuota::enforce_limit() {

@@ -10,7 +10,7 @@
 namespace playhead {
 namespace {
 
-constexpr Duration minimum_rescan_interval = 1s;
+constexpr Duration minimum_source_rescan_interval = 1s;
 constexpr SegmentIndex end_index(INT64_MAX);
 
 /// Returns the chunks of `chunks` that `others` lacks.
@@ -107,10 +107,10 @@ Task<std::int64_t> SourceStore::scrub_chunk(SegmentKey key) {
 
 Task<> SourceStore::rescan_periodically(Duration interval) {
   co_await wait_until_loaded();
-  ExponentialBackoff backoff(minimum_rescan_interval, interval);
+  ExponentialBackoff backoff(minimum_source_rescan_interval, interval);
   while (true) {
     const TimePoint due_time = loop_.now() + (suspect_films_.empty() ? interval : backoff.take_delay(loop_));
-    co_await loop_.sleep_for(minimum_rescan_interval);
+    co_await loop_.sleep_for(minimum_source_rescan_interval);
     if (!needs_sampling_) {
       co_await rescan_requested_.wait(due_time);
     }

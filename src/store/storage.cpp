@@ -9,7 +9,7 @@
 namespace playhead {
 namespace {
 
-constexpr auto check_file_name = "disk-check";
+constexpr auto disk_check_file_name = "disk-check";
 constexpr std::size_t check_file_size = 1 << 20;
 constexpr Duration measurement_interval = 10s;
 /// A shorter failure starts no repair of the disk's films.
@@ -102,10 +102,10 @@ Task<> Storage::check_writes() {
 Task<> Storage::probe_disk(std::size_t size) {
   const Subscription lock = co_await probe_mutex_.acquire();
   co_await segment_store_->get_disk_monitor().get_operations().run_watched([this, size] {
-    const std::filesystem::path path = data_directory_ / check_file_name;
+    const std::filesystem::path path = data_directory_ / disk_check_file_name;
     const Bytes content(std::string(size, 'x'));
-    write_checksummed_file(*disk_, data_directory_, path, attach_checksum(check_file_name, content));
-    const bool is_intact = read_checksummed_file(*disk_, path, check_file_name).has_value();
+    write_checksummed_file(*disk_, data_directory_, path, attach_checksum(disk_check_file_name, content));
+    const bool is_intact = read_checksummed_file(*disk_, path, disk_check_file_name).has_value();
     disk_->remove(path);
     if (!is_intact) {
       throw std::system_error(std::make_error_code(std::errc::io_error), "cannot read back " + path.string());

@@ -15,9 +15,9 @@ namespace {
 /// For port mapping.
 constexpr std::size_t blocking_thread_count = 1;
 constexpr std::size_t remembered_peer_count = 20'000;
-constexpr std::int64_t maximum_connection_count = 4000;
+constexpr std::int64_t maximum_session_connection_count = 4000;
 constexpr int maximum_incoming_handshake_count = 200;
-constexpr Duration update_interval = 2s;
+constexpr Duration session_update_interval = 2s;
 constexpr Duration shutdown_timeout = 1s;
 
 }  // namespace
@@ -34,7 +34,7 @@ Session::Session(const SwarmOptions& options, EventLoop::Failpoint failpoint)
       tasks_(loop_) {
   run_periodic_update();
   start_discovery(options);
-  tasks_.run_periodically("swarm.update_session", update_interval, [this] { run_periodic_update(); });
+  tasks_.run_periodically("swarm.update_session", session_update_interval, [this] { run_periodic_update(); });
   thread_ = std::thread(&Session::run_loop, this);
 }
 
@@ -147,7 +147,7 @@ bool Session::has_connection_capacity() const {
   for (const PeerPool* pool : pools_ | std::views::values) {
     count += pool->count_connections();
   }
-  return count < maximum_connection_count;
+  return count < maximum_session_connection_count;
 }
 
 void Session::accept_stream(std::shared_ptr<ByteStream> stream, const Endpoint& endpoint, Transport transport) {

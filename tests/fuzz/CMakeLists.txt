@@ -1,3 +1,5 @@
+# A fuzzer's sources come from several libraries, whose file-local names can collide.
+set(CMAKE_UNITY_BUILD OFF)
 set(fuzzer_options -fsanitize=fuzzer,address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS)
 
 # Builds <name>_fuzzer.cpp with libFuzzer, on request only. SOURCES are compiled again with coverage instrumentation.
@@ -7,7 +9,9 @@ function(playhead_add_fuzzer name)
   add_executable(${name}_fuzzer EXCLUDE_FROM_ALL ${name}_fuzzer.cpp ${fuzzer_SOURCES})
   set_target_properties(${name}_fuzzer PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
   target_compile_options(${name}_fuzzer PRIVATE ${fuzzer_options})
-  target_link_libraries(${name}_fuzzer PRIVATE -fsanitize=fuzzer,address,undefined ${fuzzer_LIBRARIES})
+  # A library's unity object can define SOURCES again. The linker takes the first definition, which is instrumented.
+  target_link_libraries(${name}_fuzzer PRIVATE -fsanitize=fuzzer,address,undefined -Wl,--allow-multiple-definition
+                        ${fuzzer_LIBRARIES})
 endfunction()
 
 playhead_add_fuzzer(swarm_wire SOURCES swarm/peer/connection_base.cpp swarm/peer/handshake.cpp

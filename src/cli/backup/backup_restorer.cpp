@@ -16,7 +16,7 @@ namespace fs = std::filesystem;
 constexpr std::size_t max_batch_count = 100;
 constexpr std::size_t max_batch_size = 4 << 20;
 /// One film is verified while another is sent, and a disk still reads long runs.
-constexpr std::size_t concurrent_film_count = 4;
+constexpr std::size_t concurrent_restore_count = 4;
 
 /// Returns the indexes of the films that were kept, and those of the other lines.
 std::array<std::vector<std::size_t>, 2> partition_by_was_kept(const JsonLines& catalogue) {
@@ -55,7 +55,7 @@ class BackupRestorer {
     reporter_.add_pending_films(catalogue.size());
     // A listed film takes space at once, which the films that were kept need first.
     for (const std::vector<std::size_t>& indexes : partition_by_was_kept(catalogue)) {
-      run_in_parallel(indexes.size(), concurrent_film_count, [&](std::size_t position) {
+      run_in_parallel(indexes.size(), concurrent_restore_count, [&](std::size_t position) {
         restore_and_report(catalogue, indexes[position]);
         reporter_.count_finished_film();
       });

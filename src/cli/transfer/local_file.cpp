@@ -19,7 +19,7 @@ namespace fs = std::filesystem;
 constexpr std::int64_t minimum_cached_size = 16 << 20;
 /// The coarsest resolution of a file system's timestamps.
 constexpr std::int64_t timestamp_resolution_s = 2;
-constexpr std::int64_t read_size = 1 << 20;
+constexpr std::int64_t local_read_size = 1 << 20;
 
 std::size_t get_hashing_thread_count() { return std::clamp(std::thread::hardware_concurrency(), 1U, 8U); }
 
@@ -117,8 +117,8 @@ LocalFile::PieceHashes LocalFile::hash_pieces(const ProgressCallback& on_progres
 std::string LocalFile::compute_sha256(std::int64_t size, const ProgressCallback& on_progress) const {
   const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
   EVP_DigestInit_ex(context.get(), EVP_sha256(), nullptr);
-  for (std::int64_t offset = 0; offset < size; offset += read_size) {
-    const std::string_view content = read_into_buffer(offset, std::min(read_size, size - offset));
+  for (std::int64_t offset = 0; offset < size; offset += local_read_size) {
+    const std::string_view content = read_into_buffer(offset, std::min(local_read_size, size - offset));
     EVP_DigestUpdate(context.get(), content.data(), content.size());
     on_progress(offset);
   }

@@ -5,7 +5,7 @@
 namespace playhead {
 namespace {
 
-constexpr Duration initial_retry_delay = 1s;
+constexpr Duration initial_lookup_retry_delay = 1s;
 constexpr Duration read_interval = 1min;
 
 }  // namespace
@@ -26,7 +26,7 @@ Task<> EtcdAddresses::read_members(Etcd& etcd) {
 }
 
 Task<> EtcdAddresses::follow_members(Etcd& etcd) {
-  for (ExponentialBackoff backoff(initial_retry_delay, read_interval);; co_await read_members(etcd)) {
+  for (ExponentialBackoff backoff(initial_lookup_retry_delay, read_interval);; co_await read_members(etcd)) {
     co_await loop_.sleep_for(is_current_ ? read_interval : backoff.take_delay(loop_));
   }
 }

@@ -7,8 +7,8 @@
 namespace playhead {
 namespace {
 
-constexpr Duration initial_retry_delay = 100ms;
-constexpr Duration maximum_retry_delay = 1s;
+constexpr Duration initial_watch_retry_delay = 100ms;
+constexpr Duration maximum_watch_retry_delay = 1s;
 
 }  // namespace
 
@@ -36,7 +36,7 @@ Task<> ChangeFollower::start(ChangeCursor cursor) {
 }
 
 Task<> ChangeFollower::poll_relays() {
-  ExponentialBackoff backoff(initial_retry_delay, maximum_retry_delay);
+  ExponentialBackoff backoff(initial_watch_retry_delay, maximum_watch_retry_delay);
   while (true) {
     if (std::exchange(is_restart_due_, false)) {
       cursor_ = {};

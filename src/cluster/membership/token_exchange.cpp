@@ -10,7 +10,7 @@ constexpr std::size_t min_issuer_count = 2;
 constexpr std::size_t max_attempt_count = 3;
 /// If the issuers get no token, about this many hosts of the fleet try to log in themselves.
 constexpr double fallback_login_count = 16;
-constexpr Duration call_timeout = etcd_request_timeout + 500ms;
+constexpr Duration token_call_timeout = etcd_request_timeout + 500ms;
 
 }  // namespace
 
@@ -31,7 +31,7 @@ Task<std::string> TokenExchange::fetch_token(Etcd::TokenRequest request) {
   }
   bool has_failed = false;
   for (const HostId& issuer : RendezvousHash(issuers).rank_hosts(local_host.value, max_attempt_count)) {
-    const auto token = co_await hosts_.try_call(issuer, share_token_method, request, {call_timeout});
+    const auto token = co_await hosts_.try_call(issuer, share_token_method, request, {token_call_timeout});
     if (token && !token->empty()) {
       co_return *token;
     }

@@ -9,8 +9,8 @@
 namespace playhead {
 namespace {
 
-constexpr std::int64_t default_page_size = 100;
-constexpr std::int64_t max_page_size = 1000;
+constexpr std::int64_t default_revocation_page_size = 100;
+constexpr std::int64_t max_revocation_page_size = 1000;
 /// Bounds what members can make every host and etcd store. An operator's revocations are not limited.
 constexpr std::size_t max_revocation_count = 250'000;
 /// A site's token may have a longer `sub` than a host would issue, up to the limit on a request's headers.
@@ -70,7 +70,7 @@ Task<HttpResponse> AccessApi::revoke_access(const ApiRequest& request) {
 }
 
 Task<HttpResponse> AccessApi::list_revoked_members(const ApiRequest& request) const {
-  PageSelector page(request, default_page_size, max_page_size);
+  PageSelector page(request, default_revocation_page_size, max_revocation_page_size);
   std::vector<Revocation> members = revocations_.list_member_revocations();
   const std::size_t link_count = revocations_.count_revocations() - revocations_.count_token_uses() - members.size();
   std::ranges::sort(members, std::greater(), &Revocation::revoked_at_s);

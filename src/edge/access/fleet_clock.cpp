@@ -10,7 +10,7 @@ namespace {
 /// The reply is the callee's Unix time minus the one in the request.
 constexpr RpcMethod<double, double> get_clock_offset_method{"edge.get_clock_offset"};
 constexpr std::size_t asked_host_count = 5;
-constexpr Duration reply_timeout = 300ms;
+constexpr Duration clock_reply_timeout = 300ms;
 /// A smaller offset may be only the latency of the call.
 constexpr double min_offset_s = 1;
 
@@ -26,7 +26,7 @@ Task<double> FleetClock::fetch_time_s() {
   std::erase(hosts, rpc_.get_local_host());
   const ParallelCalls<double> calls(rpc_, membership_);
   calls.start_calls(hosts, get_clock_offset_method, get_unix_time_s());
-  co_await calls.wait_for_hosts(hosts, reply_timeout);
+  co_await calls.wait_for_hosts(hosts, clock_reply_timeout);
   std::vector<double> offsets_s{0};
   std::ranges::copy(std::views::values(calls.get_replies()), std::back_inserter(offsets_s));
   std::ranges::sort(offsets_s);

@@ -7,7 +7,7 @@
 namespace playhead {
 namespace {
 
-constexpr Duration report_interval = 2s;
+constexpr Duration stream_report_interval = 2s;
 /// Longer than the interval of heartbeats and of a stock player's requests. A stream that resumes later is new.
 constexpr Duration stream_timeout = 15s;
 /// A player that refills its buffer in blocks may read nothing for this long.
@@ -131,7 +131,7 @@ Task<> StreamLimiter::send_report(Report report) {
 
 Task<> StreamLimiter::report_periodically() {
   while (true) {
-    co_await loop_.sleep_for(report_interval);
+    co_await loop_.sleep_for(stream_report_interval);
     const TimePoint now = loop_.now();
     for (const auto& [member, keys] : std::exchange(unreported_, {})) {
       Report report{member, {}};

@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::size_t token_digest_size = 12;
 /// Below the limit for members' own revocations of links, which a site's wrong clock must not use up.
-constexpr std::size_t max_revocation_count = 200'000;
+constexpr std::size_t max_dated_revocation_count = 200'000;
 /// No viewer waits for an etcd that is down. The write then completes in the background.
 constexpr Duration write_timeout = 300ms;
 
@@ -61,7 +61,7 @@ Task<> TokenDating::record_use(TokenClaims claims, std::string token) {
   if (lead_s == 0 || revoked_at_s > used_at_s + max_clock_skew_s) {
     co_return;
   }
-  if (claims.role == Role::viewer && revocations_.count_revocations() >= max_revocation_count) {
+  if (claims.role == Role::viewer && revocations_.count_revocations() >= max_dated_revocation_count) {
     throw Error(ErrorCode::limit_exceeded,
                 fmt::format("the token's iat claim is {:.0f} s in the future, and the fleet stores no more such "
                             "tokens; correct the clock of the site that issues them",

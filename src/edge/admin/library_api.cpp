@@ -22,8 +22,8 @@
 namespace playhead {
 namespace {
 
-constexpr std::int64_t default_page_size = 100;
-constexpr std::int64_t max_page_size = 1000;
+constexpr std::int64_t default_library_page_size = 100;
+constexpr std::int64_t max_library_page_size = 1000;
 constexpr std::int64_t max_title_character_count = 200;
 
 Json describe_film_record(const FilmRecord& film) {
@@ -190,7 +190,7 @@ Task<HttpResponse> add_film(FilmApiContext& context, const ApiRequest& request) 
 
 Task<HttpResponse> list_films(FilmApiContext& context, const ApiRequest& request) {
   co_await request.wait_until_current();
-  PageSelector page(request, default_page_size, max_page_size);
+  PageSelector page(request, default_library_page_size, max_library_page_size);
   const std::optional<FilmState> state = parse_state_filter(request);
   std::vector<std::shared_ptr<const FilmRecord>> films;
   // Without a filter it reads only the films of the page.

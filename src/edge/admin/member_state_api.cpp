@@ -6,7 +6,7 @@ namespace playhead {
 namespace {
 
 constexpr int batch_size = 16;
-constexpr std::size_t page_size = 4'000'000;
+constexpr std::size_t member_state_page_size = 4'000'000;
 /// A page ends after this time, so that the client's timeout does not.
 constexpr Duration page_duration = 2s;
 
@@ -64,7 +64,7 @@ Task<HttpResponse> export_member_state(EventLoop& loop, MemberStore& members, co
   const TimePoint deadline = loop.now() + page_duration;
   auto shard = static_cast<int>(request.find_query_integer("after", member_shard_count - 1).value_or(-1) + 1);
   Json page = {{"entries", Json::array()}, {"next", nullptr}};
-  for (std::size_t size = 0; shard < member_shard_count && size < page_size && loop.now() < deadline;) {
+  for (std::size_t size = 0; shard < member_shard_count && size < member_state_page_size && loop.now() < deadline;) {
     std::map<int, Future<std::string>> batch;
     for (; shard < member_shard_count && std::ssize(batch) < batch_size; ++shard) {
       batch.emplace(shard, start_task(loop, members.export_shard(shard)));

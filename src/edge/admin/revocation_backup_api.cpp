@@ -5,7 +5,7 @@
 namespace playhead {
 namespace {
 
-constexpr std::size_t page_size = 1000;
+constexpr std::size_t revocation_page_size = 1000;
 constexpr std::size_t max_key_size = 100;
 
 Revocation parse_revocation(const Json& entry) {
@@ -33,9 +33,10 @@ Task<HttpResponse> export_revocations(Revocations& revocations, const ApiRequest
     }
     failures.emplace_back("this host has not caught up with etcd or another host, so it may lack later revocations");
   }
-  const std::vector<Revocation> entries = revocations.list_revocations(request.get_query("after"), page_size);
+  const std::vector<Revocation> entries =
+      revocations.list_revocations(request.get_query("after"), revocation_page_size);
   co_return make_json_response({{"entries", entries},
-                                {"next", entries.size() < page_size ? Json() : Json(entries.back().key)},
+                                {"next", entries.size() < revocation_page_size ? Json() : Json(entries.back().key)},
                                 {"failures", failures}});
 }
 

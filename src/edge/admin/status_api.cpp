@@ -16,8 +16,8 @@ namespace {
 constexpr RpcMethod<NoMessage, Json> describe_host_method{"edge.describe_host"};
 /// Enough that one of them outlives a failure which the fleet survives.
 constexpr std::size_t listed_server_count = 6;
-constexpr std::int64_t default_page_size = 50;
-constexpr std::int64_t max_page_size = 200;
+constexpr std::int64_t default_status_page_size = 50;
+constexpr std::int64_t max_status_page_size = 200;
 
 }  // namespace
 
@@ -73,7 +73,7 @@ Task<HttpResponse> StatusApi::list_servers(const ApiRequest& request) const {
 }
 
 Task<HttpResponse> StatusApi::list_hosts(const ApiRequest& request) {
-  PageSelector page(request, default_page_size, max_page_size);
+  PageSelector page(request, default_status_page_size, max_status_page_size);
   // An address is no list of words: 127.0.0.2 must not match 127.0.0.1:8082.
   const std::string query = boost::trim_copy(request.get_query("query"));
   std::vector<HostId> hosts;

@@ -5,14 +5,14 @@
 namespace playhead {
 namespace {
 
-constexpr std::int64_t default_page_size = 100;
-constexpr std::int64_t max_page_size = 1000;
+constexpr std::int64_t default_trash_page_size = 100;
+constexpr std::int64_t max_trash_page_size = 1000;
 
 }  // namespace
 
 Task<HttpResponse> list_removed_films(FilmApiContext& context, const ApiRequest& request) {
   co_await request.wait_until_current();
-  PageSelector page(request, default_page_size, max_page_size);
+  PageSelector page(request, default_trash_page_size, max_trash_page_size);
   std::vector<RemovedFilm> films;
   for (RemovedFilm& film : co_await context.library.list_removed_films()) {
     if (request.claims.film.value_or(film.film_id) == film.film_id && page.select_item(film.title)) {

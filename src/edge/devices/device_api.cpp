@@ -9,7 +9,7 @@ namespace playhead {
 namespace {
 
 constexpr Duration poll_hold_duration = 5s;
-constexpr Duration poll_interval = 500ms;
+constexpr Duration pairing_poll_interval = 500ms;
 constexpr std::size_t max_request_id_size = 100;
 
 std::string get_string_or(const RequestBody& body, const std::string& name, const std::string& default_value) {
@@ -110,7 +110,7 @@ Task<HttpResponse> DeviceApi::poll_pairing(const ApiRequest& request) {
     if (state.contains("token") || loop_.now() >= deadline) {
       co_return make_private_response(state);
     }
-    co_await loop_.sleep_for(poll_interval, request.disconnected);
+    co_await loop_.sleep_for(pairing_poll_interval, request.disconnected);
   }
 }
 

@@ -17,7 +17,7 @@ constexpr std::size_t max_device_count = 20;
 constexpr std::int64_t max_recent_removal_count = 30;
 constexpr std::int64_t removal_window_days = 30;
 constexpr Duration browser_token_lifetime = 10 * 365 * 24h;
-constexpr std::string_view signature_purpose = "device-v1";
+constexpr std::string_view device_signature_purpose = "device-v1";
 
 std::string compute_device_id(std::string_view secret) {
   return encode_base64url(compute_sha256(secret).substr(0, id_byte_count));
@@ -39,7 +39,7 @@ std::string normalize_secret(std::string secret) {
 std::set<std::string> sign_with_each(const Secrets& secrets, const std::string& id) {
   std::set<std::string> signatures;
   for (const std::string& value : secrets.values) {
-    signatures.insert(Secrets{{value}}.sign(signature_purpose, id));
+    signatures.insert(Secrets{{value}}.sign(device_signature_purpose, id));
   }
   return signatures;
 }
@@ -140,7 +140,7 @@ Task<Device> DeviceRegistry::find_player(std::string secret) {
   }
   player = co_await load_player(id);
   if (std::ranges::none_of(player->signatures, [&](const std::string& signature) {
-        return secrets_.verify(signature_purpose, id, signature);
+        return secrets_.verify(device_signature_purpose, id, signature);
       })) {
     throw make_unknown_url_error();
   }
@@ -195,7 +195,7 @@ Task<Device> DeviceRegistry::add_device(TokenClaims owner, Device device) {
 
 std::map<std::string, Json> DeviceRegistry::make_signature_fields(const std::string& id) const {
   // Hosts of release 0.4.0 read only the first field.
-  return {{"signature", secrets_.sign(signature_purpose, id)}, {"signatures", sign_with_each(secrets_, id)}};
+  return {{"signature", secrets_.sign(device_signature_purpose, id)}, {"signatures", sign_with_each(secrets_, id)}};
 }
 
 std::vector<Device> DeviceRegistry::select_devices(const Fields& fields) const {

@@ -21,8 +21,8 @@ constexpr Duration token_retention = 1min;
 constexpr auto ranking_key = "pairings";
 /// A code is found unless more hosts than this have joined ahead of its own.
 constexpr std::size_t searched_host_count = 32;
-constexpr Duration call_timeout = 8s;
-constexpr std::size_t max_name_size = 100;
+constexpr Duration pairing_call_timeout = 8s;
+constexpr std::size_t max_pairing_name_size = 100;
 
 std::string generate_code() {
   std::string code;
@@ -68,21 +68,21 @@ Task<Json> PairingService::call_first_host(RpcMethod<Request, Json> method, std:
   const std::stop_source unreachable;
   const Subscription monitor = membership_.monitor_host(host);
   const Subscription on_failure = membership_.stop_when_unreachable(host, unreachable);
-  const RpcCallOptions options{call_timeout, unreachable.get_token()};
+  const RpcCallOptions options{pairing_call_timeout, unreachable.get_token()};
   co_return co_await rpc_.call(host, method, std::move(request), options);
 }
 
 Task<Json> PairingService::begin_pairing(const std::string& name, std::string address) {
-  return call_first_host(begin_method, {make_label(name, max_name_size), std::move(address)});
+  return call_first_host(begin_method, {make_label(name, max_pairing_name_size), std::move(address)});
 }
 
 Task<Json> PairingService::poll_pairing(const std::string& secret) {
-  return call_first_host(poll_method, make_label(secret, max_name_size));
+  return call_first_host(poll_method, make_label(secret, max_pairing_name_size));
 }
 
 Task<Json> PairingService::approve_pairing(TokenClaims owner, const std::string& code, const std::string& name,
                                            std::string request_id) {
-  return call_first_host(approve_method, {normalize_code(code), make_label(name, max_name_size), *owner.subject,
+  return call_first_host(approve_method, {normalize_code(code), make_label(name, max_pairing_name_size), *owner.subject,
                                           owner.issued_at_s, std::move(request_id)});
 }
 
@@ -103,7 +103,7 @@ Task<Json> PairingService::serve_poll(std::string secret) {
   const std::string code = secret.substr(0, code_length);
   const std::shared_ptr<Pairing> pairing = find_pairing(code);
   if (const std::optional<HostId> host = pairing ? std::nullopt : co_await find_earlier_host(code)) {
-    co_return co_await rpc_.call(*host, poll_method, secret, {call_timeout});
+    co_return co_await rpc_.call(*host, poll_method, secret, {pairing_call_timeout});
   }
   if (!pairing || !compare_in_constant_time(secret, pairing->secret)) {
     throw Error(ErrorCode::not_found, "the pairing has expired; begin a new one");
@@ -136,7 +136,7 @@ Task<Json> PairingService::serve_approval(Approval approval) {
     if (const auto counted = std::ranges::find(failures_, failure); counted != failures_.end()) {
       failures_.erase(counted);
     }
-    co_return co_await rpc_.call(*host, approve_method, approval, {call_timeout});
+    co_return co_await rpc_.call(*host, approve_method, approval, {pairing_call_timeout});
   }
   const Future<Json> device = *pairing->device;
   try {

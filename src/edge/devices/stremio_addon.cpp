@@ -17,7 +17,7 @@ using Title = TitleIndex::Title;
 
 constexpr std::string_view id_prefix = "playhead:";
 /// Stremio takes a shorter page for the last.
-constexpr std::int64_t page_size = 100;
+constexpr std::int64_t stremio_page_size = 100;
 
 /// The protocol requires that every origin may read an add-on.
 HttpResponse make_addon_response(const Json& body) {
@@ -63,7 +63,7 @@ Json describe_preview(const DeviceRequest& request, const Title& title) {
 
 /// The last segment of a catalog's path may be a query string, whose values must not be decoded twice.
 ApiRequest parse_extra(const ApiRequest& request) {
-  const std::string_view path = std::string_view(request.http.target).substr(0, request.http.target.find('?'));
+  const std::string_view path = get_target_path(request.http.target);
   const std::string_view extra =
       request.path_parameters.contains("extra") ? remove_json_extension(path.substr(path.rfind('/') + 1)) : "";
   return {.target = parse_target(fmt::format("/?{}", extra))};
@@ -137,7 +137,7 @@ Task<HttpResponse> StremioAddon::list_catalog(const DeviceRequest& request) {
                                                  ? std::vector<const Title*>(unfinished.begin(), unfinished.end())
                                                  : index->select_titles(selection);
     Json metas = Json::array();
-    for (const Title* title : titles | std::views::drop(skipped_count) | std::views::take(page_size)) {
+    for (const Title* title : titles | std::views::drop(skipped_count) | std::views::take(stremio_page_size)) {
       metas.push_back(describe_preview(request, *title));
     }
     return make_addon_response({{"metas", std::move(metas)}});

@@ -14,7 +14,7 @@ namespace {
 
 constexpr std::size_t max_pathway_count = 3;
 /// Enough to find hosts in other sites, and behind other load balancers.
-constexpr std::size_t candidate_count = 16;
+constexpr std::size_t pathway_candidate_count = 16;
 /// With the second that detects a failure, this is well within the 10 s after which players repeat a request.
 constexpr std::chrono::seconds poll_interval = 4s;
 constexpr Duration monitor_lifetime = 3 * poll_interval;
@@ -38,7 +38,7 @@ Pathways ContentSteering::list_pathways(const ViewingId& id) const {
   const auto has_other_url = [&](const HostInfo& host) {
     return host.public_url != local.public_url && can_serve_viewers(host);
   };
-  for (const HostId& host : membership_.rank_eligible_hosts(id.key.value, candidate_count, has_other_url)) {
+  for (const HostId& host : membership_.rank_eligible_hosts(id.key.value, pathway_candidate_count, has_other_url)) {
     if (public_urls.insert(membership_.get_hosts().at(host).public_url).second) {
       hosts.push_back(host);
     }

@@ -3,20 +3,19 @@
 #include "edge/links/link_upgrader.hpp"
 #include "edge/links/stock_players.hpp"
 #include "edge/viewing/media_api.hpp"
+#include "net/url.hpp"
 
 namespace playhead {
 namespace {
 
 constexpr Duration retry_interval = 200ms;
 
-std::string_view get_path(std::string_view target) { return target.substr(0, target.find('?')); }
-
 bool is_file_request(const HttpRequest& request) {
-  return get_path(request.target).find("/original/") != std::string_view::npos;
+  return get_target_path(request.target).find("/original/") != std::string_view::npos;
 }
 
 bool is_link_request(const HttpRequest& request) {
-  const std::string_view path = get_path(request.target);
+  const std::string_view path = get_target_path(request.target);
   // Only a plain link requests a segment without a generation.
   const bool is_plain_segment =
       (path.ends_with(".m4s") || path.ends_with(".vtt")) && request.target.find("generation=") == std::string::npos;
@@ -46,10 +45,10 @@ Task<HttpResponse> dispatch_without_redirects(const Router& router, HttpRequest 
     if (response.status != 307 || is_successor_location(response.headers.at("Location"))) {
       co_return response;
     }
-    const std::string_view path = get_path(request.target);
+    const std::string_view path = get_target_path(request.target);
     const std::string location = response.headers.extract("Location").mapped();
     const std::size_t name_offset = path.rfind('/') + 1;
-    if (get_path(location) == path.substr(name_offset)) {
+    if (get_target_path(location) == path.substr(name_offset)) {
       response.status = 503;
       co_return response;
     }

@@ -6,6 +6,7 @@
 #include "edge/viewing/media_api.hpp"
 #include "media/dash_subtitles.hpp"
 #include "media/mp4_fragment.hpp"
+#include "net/url.hpp"
 
 namespace playhead {
 namespace {
@@ -26,9 +27,7 @@ constexpr Padding vlc_padding{2};
 /// Shaka Player gives up after 10 s without a body, whatever the redirects, and then after 5 s without 16 kB.
 constexpr Padding script_padding{0, 20'000, 2s};
 /// A stopping host ends each hold at once.
-constexpr Duration retry_interval = 100ms;
-
-std::string_view get_path(std::string_view target) { return target.substr(0, target.find('?')); }
+constexpr Duration padded_retry_interval = 100ms;
 
 /// Returns nullopt for a player that repeats a failed request, or for a request whose body cannot be padded.
 std::optional<Padding> choose_padding(const HttpRequest& request) {
@@ -56,7 +55,7 @@ std::int64_t get_redirect_count(std::string_view target) {
 
 /// `location` is a relative path.
 std::string resolve_location(std::string_view target, std::string_view location) {
-  std::string_view directory = get_path(target).substr(0, get_path(target).rfind('/'));
+  std::string_view directory = get_target_path(target).substr(0, get_target_path(target).rfind('/'));
   while (location.starts_with("../")) {
     location.remove_prefix(3);
     directory = directory.substr(0, directory.rfind('/'));
@@ -66,7 +65,7 @@ std::string resolve_location(std::string_view target, std::string_view location)
 
 Task<HttpResponse> repeat_request(EventLoop& loop, RequestDispatcher dispatch, HttpRequest request,
                                   std::stop_token disconnected) {
-  co_await loop.sleep_for(retry_interval, disconnected);
+  co_await loop.sleep_for(padded_retry_interval, disconnected);
   co_return co_await dispatch(std::move(request), std::move(disconnected));
 }
 
@@ -113,13 +112,13 @@ Task<HttpResponse> dispatch_with_padding(EventLoop& loop, RequestDispatcher disp
   }
   const std::int64_t redirect_count = get_redirect_count(request.target);
   std::string& location = response.headers.at("Location");
-  const bool ends_hold = get_path(resolve_location(request.target, location)) == get_path(request.target);
+  const bool ends_hold = get_target_path(resolve_location(request.target, location)) == get_target_path(request.target);
   if (padding->redirect_count == 0 && !ends_hold) {
     co_return response;
   }
   if (redirect_count < padding->redirect_count) {
     if (ends_hold || is_successor_location(location)) {
-      location = fmt::format("{}{}{}", get_path(location), count_parameter, redirect_count + 1);
+      location = fmt::format("{}{}{}", get_target_path(location), count_parameter, redirect_count + 1);
     }
     co_return response;
   }

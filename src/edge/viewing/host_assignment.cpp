@@ -9,10 +9,10 @@ namespace {
 constexpr RpcMethod<std::uint64_t, LoadProbeReply> probe_method{"edge.probe_load", Forwarding::allowed};
 constexpr RpcMethod<std::uint64_t, NoMessage> release_method{"edge.release_reservation"};
 constexpr Duration reservation_lifetime = 1s;
-constexpr std::size_t replica_count = 3;
+constexpr std::size_t assigned_host_count = 3;
 /// Ranked candidate i is one of the film's first (host count ^ exponent i) hosts.
 constexpr std::array prefix_exponents{0.0, 1.0 / 3, 2.0 / 3};
-constexpr std::size_t candidate_count = prefix_exponents.size() + replica_count - 1;
+constexpr std::size_t candidate_count = prefix_exponents.size() + assigned_host_count - 1;
 /// A sample of this many hosts lacks one of three equal sites once in a million.
 constexpr std::size_t distant_sample_size = 36;
 /// How long the sampled candidates may take if enough others have answered. They usually need a new connection.
@@ -33,7 +33,7 @@ void append_unique(std::vector<HostId>& hosts, const HostId& host) {
 }
 
 void fill_replica_set(std::vector<HostId>& hosts, std::ranges::range auto&& choices) {
-  for (auto next = choices.begin(); next != choices.end() && hosts.size() < replica_count; ++next) {
+  for (auto next = choices.begin(); next != choices.end() && hosts.size() < assigned_host_count; ++next) {
     append_unique(hosts, *next);
   }
 }
@@ -93,7 +93,7 @@ Task<HostAssignment> HostAssigner::assign_hosts(FilmId film) {
   const ParallelCalls<LoadProbeReply> probes(rpc_, membership_);
   probes.start_calls(candidates, probe_method, reservation);
   const std::map<HostId, LoadProbeReply>& replies = probes.get_replies();
-  co_await probes.wait_until([&] { return replies.size() >= replica_count; });
+  co_await probes.wait_until([&] { return replies.size() >= assigned_host_count; });
   co_await probes.wait_for_hosts(sampled, sampled_candidate_timeout);
   co_await probes.wait_for_hosts(candidates, ranked_candidate_timeout);
   for (const HostId& host : candidates) {
@@ -117,7 +117,7 @@ Task<HostAssignment> HostAssigner::assign_hosts(FilmId film) {
     }
   }
   const auto& fleet = membership_.get_hosts();
-  if (candidates.size() > replica_count / 2 && fleet.size() >= replica_count) {
+  if (candidates.size() > assigned_host_count / 2 && fleet.size() >= assigned_host_count) {
     std::vector<HostId> choices = order_replica_choices(assignment.hosts.front(), candidates, replies);
     fill_replica_set(assignment.hosts, membership_.spread_hosts(std::to_string(reservation), std::move(choices)));
     fill_replica_set(assignment.hosts, fleet | std::views::keys);
@@ -145,7 +145,7 @@ std::vector<HostId> HostAssigner::sample_distant_candidates() {
   });
   hosts.insert(hosts.begin(), local.id);
   hosts = membership_.spread_hosts(key, std::move(hosts));
-  return {hosts.begin() + 1, std::ranges::next(hosts.begin(), replica_count, hosts.end())};
+  return {hosts.begin() + 1, std::ranges::next(hosts.begin(), assigned_host_count, hosts.end())};
 }
 
 std::vector<HostId> HostAssigner::draw_ranked_candidates(const FilmId& film) {
@@ -166,7 +166,7 @@ std::vector<HostId> HostAssigner::draw_ranked_candidates(const FilmId& film) {
 std::vector<HostId> HostAssigner::sample_candidates(const std::vector<HostId>& excluded) {
   std::vector<HostId> hosts = rank_site_hosts(std::to_string(random_()), candidate_count);
   std::erase_if(hosts, [&](const HostId& host) { return std::ranges::count(excluded, host) > 0; });
-  hosts.resize(std::min({hosts.size(), candidate_count - excluded.size(), replica_count}));
+  hosts.resize(std::min({hosts.size(), candidate_count - excluded.size(), assigned_host_count}));
   return hosts;
 }
 

@@ -6,7 +6,7 @@ namespace playhead {
 namespace {
 
 /// A picture that is cropped by up to this part in both directions keeps the name of its format.
-constexpr double crop_tolerance = 0.05;
+constexpr double format_crop_tolerance = 0.05;
 
 std::string describe_resolution(const FilmInfo& info) {
   const auto video = std::ranges::find(info.renditions, RenditionKind::video, &Rendition::kind);
@@ -19,7 +19,7 @@ std::string describe_resolution(const FilmInfo& info) {
       std::max<double>(std::sqrt(static_cast<double>(info.source_pixel_count) / aspect_ratio), video->height);
   const double line_count = height * std::max(aspect_ratio * 9 / 16, 1.0);
   for (const int format : {4320, 2160, 1440, 1080, 720, 576, 480}) {
-    if (line_count >= format * (1 - crop_tolerance)) {
+    if (line_count >= format * (1 - format_crop_tolerance)) {
       return fmt::format("{}p", format);
     }
   }

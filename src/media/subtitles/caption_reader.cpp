@@ -11,9 +11,9 @@ namespace playhead {
 namespace {
 
 /// A pop-on caption takes up to 2 s to load, and is then shown for up to 10 s.
-constexpr double search_duration_s = 12;
+constexpr double caption_search_duration_s = 12;
 /// This many video frames can be stored ahead of their time.
-constexpr int maximum_reorder_depth = 4;
+constexpr int maximum_caption_reorder_depth = 4;
 /// A search by timestamp can end after such frames.
 constexpr double unindexed_margin_s = 0.5;
 
@@ -100,7 +100,7 @@ class FrameClock {
 }  // namespace
 
 std::vector<CaptionPair> CaptionReader::read_pairs(SegmentIndex index) {
-  const double earliest_s = timeline_.get_segment_start_s(index) - search_duration_s;
+  const double earliest_s = timeline_.get_segment_start_s(index) - caption_search_duration_s;
   std::vector<CaptionPair> pairs;
   // The latest segments come first, so that they are cached even if an earlier one cannot be read.
   for (; index.value >= 0 && timeline_.get_segment_start_s(index + 1) > earliest_s; index = index - 1) {
@@ -121,7 +121,7 @@ std::vector<CaptionPair> CaptionReader::scan_segment(SegmentIndex index) {
                           layout_.get_latest_time_s(numbers.begin) - margin_s);
   std::multimap<double, std::vector<CaptionPair>> pairs_by_time;
   FrameClock clock(demuxer_, layout_.frames_per_second);
-  for (int late_frame_count = 0; late_frame_count <= maximum_reorder_depth;) {
+  for (int late_frame_count = 0; late_frame_count <= maximum_caption_reorder_depth;) {
     const Packet packet = demuxer_.read_video_packet();
     if (!packet) {
       break;

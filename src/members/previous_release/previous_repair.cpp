@@ -8,8 +8,8 @@
 namespace playhead {
 namespace {
 
-constexpr Duration check_interval = 2s;
-constexpr Duration comparison_interval = 1min;
+constexpr Duration previous_check_interval = 2s;
+constexpr Duration previous_comparison_interval = 1min;
 constexpr Duration call_timeout = 20s;
 constexpr std::size_t batch_size = 64;
 constexpr std::size_t handed_over_copy_count = 2;
@@ -54,10 +54,10 @@ Task<std::set<int>> PreviousRepair::list_shards() {
 }
 
 Task<> PreviousRepair::repair_periodically() {
-  for (TimePoint comparison_time = loop_.now() + comparison_interval;;) {
-    co_await loop_.sleep_for(check_interval);
+  for (TimePoint comparison_time = loop_.now() + previous_comparison_interval;;) {
+    co_await loop_.sleep_for(previous_check_interval);
     if (loop_.now() >= comparison_time) {
-      comparison_time = loop_.now() + comparison_interval;
+      comparison_time = loop_.now() + previous_comparison_interval;
       repaired_.clear();
       needs_repair_ = true;
     }

@@ -11,7 +11,7 @@
 namespace playhead {
 namespace {
 
-constexpr std::size_t digest_size = 16;
+constexpr std::size_t upload_digest_size = 16;
 
 lt::entry make_file_entry(const std::filesystem::path& path, std::int64_t size) {
   lt::entry file;
@@ -84,7 +84,7 @@ std::map<int, HashedFile> list_upload_files(const Bytes& metainfo) {
 }
 
 std::string compute_upload_digest(const HashedFile& video) {
-  return encode_hex(compute_sha256(fmt::format("{}:{}", video.size, video.piece_hashes)).substr(0, digest_size));
+  return encode_hex(compute_sha256(fmt::format("{}:{}", video.size, video.piece_hashes)).substr(0, upload_digest_size));
 }
 
 }  // namespace playhead

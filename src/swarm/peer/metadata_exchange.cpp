@@ -16,7 +16,7 @@ constexpr std::int64_t maximum_metadata_size = 30 << 20;
 constexpr std::size_t maximum_buffered_size = 2 * maximum_metadata_size;
 /// It doubles with each timeout in a row. At the last one the peer is disconnected.
 constexpr Duration initial_request_timeout = 2s;
-constexpr int maximum_timeout_count = 4;
+constexpr int maximum_metadata_timeout_count = 4;
 /// A block is requested from this many peers at once, and from one more each `duplicate_delay` until it arrives.
 constexpr int initial_request_count = 3;
 constexpr Duration duplicate_delay = 500ms;
@@ -62,7 +62,7 @@ void MetadataExchange::expire_request(Peer& peer) {
   if (peer.assembly && peer.requested_block &&
       loop_.now() >= progress_time + initial_request_timeout * (1 << peer.timeout_count)) {
     peer.requested_block.reset();
-    if (++peer.timeout_count == maximum_timeout_count) {
+    if (++peer.timeout_count == maximum_metadata_timeout_count) {
       peer.connection->close();
     }
   }

@@ -17,7 +17,7 @@ namespace {
 
 constexpr int maximum_redirect_count = 5;
 constexpr long connect_timeout_s = 10;
-constexpr long silence_timeout_s = 15;
+constexpr long transfer_silence_timeout_s = 15;
 /// For a request without a range.
 constexpr long total_timeout_s = 30;
 constexpr std::int64_t maximum_redirect_body_size = 64 << 10;
@@ -115,7 +115,7 @@ class HttpFetcher::Transfer {
     set_endpoints(endpoints);
     curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT, connect_timeout_s);
     curl_easy_setopt(handle, CURLOPT_LOW_SPEED_LIMIT, 1L);
-    curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, silence_timeout_s);
+    curl_easy_setopt(handle, CURLOPT_LOW_SPEED_TIME, transfer_silence_timeout_s);
     curl_easy_setopt(handle, CURLOPT_SHARE, request.connections.get());
     curl_easy_setopt(handle, CURLOPT_FORBID_REUSE, request.connections ? 0L : 1L);
     if (range_) {

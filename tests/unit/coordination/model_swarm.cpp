@@ -3,7 +3,7 @@
 namespace playhead {
 namespace {
 
-constexpr Duration time_step = 50ms;
+constexpr Duration swarm_time_step = 50ms;
 /// The source of one segment.
 constexpr std::int64_t piece_size = 1000;
 
@@ -58,12 +58,12 @@ std::vector<ByteDemand> ModelSource::list_unmet_demands() const {
 }
 
 void ModelSource::download_pieces() {
-  timer_ = loop_.schedule(loop_.now() + time_step, [this] { download_pieces(); });
+  timer_ = loop_.schedule(loop_.now() + swarm_time_step, [this] { download_pieces(); });
   progress_.notify_all();
   if (!world_.swarm_throughput_ratio || world_.is_swarm_dead[film_]) {
     return;
   }
-  credit_ += *world_.swarm_throughput_ratio * playback_bytes_per_second * to_seconds(time_step);
+  credit_ += *world_.swarm_throughput_ratio * playback_bytes_per_second * to_seconds(swarm_time_step);
   for (; credit_ >= piece_size; credit_ -= piece_size) {
     if (const std::vector<ByteDemand> unmet = list_unmet_demands(); !unmet.empty()) {
       const ByteDemand first = std::ranges::min(

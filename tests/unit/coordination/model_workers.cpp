@@ -5,8 +5,8 @@
 namespace playhead {
 namespace {
 
-constexpr Duration time_step = 20ms;
-constexpr double segment_duration_s = 2;
+constexpr Duration worker_time_step = 20ms;
+constexpr double job_duration_s = 2;
 constexpr double audio_cpu_s = 0.001;
 /// Amdahl's law for four threads and 22% of serial work.
 constexpr double maximum_cores_per_job = 2.4;
@@ -48,12 +48,12 @@ Task<WorkerResult> ModelWorker::run_job(WorkerJob job, std::stop_token stop) {
   std::erase_if(transcodes, [](const RenditionId& id) { return !id.value.ends_with('p'); });
   // As in the simulated encoder, the cost of audio is part of the video's.
   const bool is_audio = key.track.rendition.value.starts_with("audio") || world.separate_ranges.contains(key);
-  cpu_s_ = is_audio ? audio_cpu_s : get_model_cost({}, key.track.rendition) * segment_duration_s;
+  cpu_s_ = is_audio ? audio_cpu_s : get_model_cost({}, key.track.rendition) * job_duration_s;
   if (is_encoder_) {
-    cpu_s_ += world.decoding_costs[key.track.film] * segment_duration_s + (is_start ? world.reposition_cpu_s : 0);
+    cpu_s_ += world.decoding_costs[key.track.film] * job_duration_s + (is_start ? world.reposition_cpu_s : 0);
     world.begun_segments.push_back(begun);
     for (const RenditionId& other : transcodes | std::views::take(transcodes.size() - 1)) {
-      cpu_s_ += get_model_cost({}, other) * segment_duration_s;
+      cpu_s_ += get_model_cost({}, other) * job_duration_s;
     }
   }
   std::exception_ptr interruption;
@@ -138,7 +138,7 @@ ModelWorkers::ModelWorkers(EventLoop& host_loop, HostId host_id, EncoderWorld& s
 
 void ModelWorkers::start_clock() {
   if (!timer_) {
-    timer_ = loop.schedule(loop.now() + time_step, [this] { advance_jobs(); });
+    timer_ = loop.schedule(loop.now() + worker_time_step, [this] { advance_jobs(); });
   }
 }
 
@@ -157,7 +157,7 @@ void ModelWorkers::advance_jobs() {
   }
   for (ModelWorker* worker : running) {
     const double used_s =
-        worker->spend_cpu(world.available_core_count / static_cast<double>(running.size()), time_step);
+        worker->spend_cpu(world.available_core_count / static_cast<double>(running.size()), worker_time_step);
     spare_.idle_s -= used_s;
     spare_.low_priority_s += worker->is_encoder() ? used_s : 0;
   }

@@ -5,8 +5,8 @@
 namespace playhead {
 namespace {
 
-constexpr int host_count = 3;
-constexpr std::size_t viewer_count = 16;
+constexpr int overloaded_host_count = 3;
+constexpr std::size_t overload_viewer_count = 16;
 constexpr Duration duration = 240s;
 
 /// Viewers who accept a lower rendition ask three hosts for more than the cores that other work leaves them. Each
@@ -16,7 +16,7 @@ class OverloadTest : public testing::TestWithParam<int>, public CoordinatedFleet
   OverloadTest() : CoordinatedFleet(GetParam()), random_(GetParam()) {
     encoders.available_core_count = 3;
     encoders.reposition_cpu_s = 0.4;
-    start_hosts(host_count, films_);
+    start_hosts(overloaded_host_count, films_);
   }
 
   int draw_below(int limit) { return static_cast<int>(random_() % limit); }
@@ -30,8 +30,8 @@ class OverloadTest : public testing::TestWithParam<int>, public CoordinatedFleet
 
 TEST_P(OverloadTest, ViewersMoveDownInsteadOfStallingOrWaiting) {
   for (Duration time{}; time < duration; time += 500ms) {
-    if (viewers.size() < viewer_count && draw_below(4) == 0) {
-      open_viewing(draw_below(host_count), draw_below(6600), draw_rendition(), films_.at(draw_below(5)))
+    if (viewers.size() < overload_viewer_count && draw_below(4) == 0) {
+      open_viewing(draw_below(overloaded_host_count), draw_below(6600), draw_rendition(), films_.at(draw_below(5)))
           .accepts_lower_rendition = true;
     }
     for (ModelViewer& viewer : viewers) {
@@ -50,8 +50,9 @@ TEST_P(OverloadTest, ViewersMoveDownInsteadOfStallingOrWaiting) {
     std::ranges::copy(viewer.waits_s, std::back_inserter(waits_s));
   }
   EXPECT_THAT(viewers, testing::Contains(testing::Field(&ModelViewer::refusals, testing::Not(testing::IsEmpty()))));
-  EXPECT_LT(to_seconds(frozen_time), 0.001 * viewer_count * to_seconds(duration));
-  EXPECT_THAT(waits_s, testing::AllOf(testing::SizeIs(testing::Gt(2 * viewer_count)), testing::Each(testing::Lt(4))));
+  EXPECT_LT(to_seconds(frozen_time), 0.001 * overload_viewer_count * to_seconds(duration));
+  EXPECT_THAT(waits_s,
+              testing::AllOf(testing::SizeIs(testing::Gt(2 * overload_viewer_count)), testing::Each(testing::Lt(4))));
 }
 INSTANTIATE_TEST_SUITE_P(Seeds, OverloadTest, testing::Range(0, get_seed_count(3)));
 

@@ -7,20 +7,20 @@ using testing::Each;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr int host_count = 6;
+constexpr int random_host_count = 6;
 /// The viewers' hosts, which are paused and partitioned but never killed.
 constexpr int edge_count = 2;
-constexpr std::array renditions{"1080p", "720p", "480p", "360p"};
+constexpr std::array random_renditions{"1080p", "720p", "480p", "360p"};
 
 /// Viewers act and hosts fail as a seed dictates, on a network that delays, drops and duplicates messages.
 class FaultScenario : public CoordinatedFleet {
  public:
   explicit FaultScenario(std::uint64_t seed) : CoordinatedFleet(seed), random_(seed) {
-    start_hosts(host_count, films);
+    start_hosts(random_host_count, films);
     cluster.network.set_conditions(
         {.minimum_delay = 1ms, .maximum_delay = 40ms, .loss_probability = 0.02, .duplication_probability = 0.05});
     for (int index = 0; index < 6; ++index) {
-      open_viewing(index % edge_count, draw_below(6000), renditions.at(draw_below(4)), films.at(index / 3));
+      open_viewing(index % edge_count, draw_below(6000), random_renditions.at(draw_below(4)), films.at(index / 3));
     }
     for (int count = 0; count < 8; ++count) {
       inject_fault();
@@ -38,7 +38,7 @@ class FaultScenario : public CoordinatedFleet {
     for (int count = draw_below(6); count > 0; --count) {
       ModelViewer& viewer = *std::next(viewers.begin(), draw_below(6));
       if (draw_below(4) == 0) {
-        viewer.switch_rendition(renditions.at(draw_below(4)));
+        viewer.switch_rendition(random_renditions.at(draw_below(4)));
       } else {
         viewer.seek_to(draw_below(6000));
       }
@@ -47,8 +47,8 @@ class FaultScenario : public CoordinatedFleet {
   }
 
   void inject_fault() {
-    const int number = draw_below(host_count);
-    const HostId other = cluster.get_host_id(draw_below(host_count));
+    const int number = draw_below(random_host_count);
+    const HostId other = cluster.get_host_id(draw_below(random_host_count));
     const std::vector<std::function<void(bool)>> faults{
         [&](bool is_active) { cluster.set_isolated(number, is_active); },
         [&](bool is_active) { cluster.network.set_link_blocked(cluster.get_host_id(number), other, is_active); },
@@ -82,7 +82,7 @@ TEST_P(RandomFaultsTest, FleetConvergesAfterTheFaults) {
 
   std::ranges::for_each(scenario.viewers, &ModelViewer::close_viewing);
   scenario.advance_time(20s);
-  for (int number = 0; number < host_count; ++number) {
+  for (int number = 0; number < random_host_count; ++number) {
     EXPECT_THAT(scenario.get_host(number).coordination.describe_placement()["runs"], IsEmpty());
     EXPECT_THAT(scenario.get_host(number).coordination.describe_host()["films"], IsEmpty());
   }

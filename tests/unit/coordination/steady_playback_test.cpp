@@ -4,7 +4,7 @@ namespace playhead {
 namespace {
 
 /// P4 applies from 5 s after the last changed statement. The difference is the margin for message latency.
-constexpr Duration settling_time = 4500ms;
+constexpr Duration steady_settling_time = 4500ms;
 
 /// One host, and the figures that P4 limits.
 class PlaybackScenario : public CoordinatedFleet {
@@ -31,7 +31,7 @@ class PlaybackScenario : public CoordinatedFleet {
 
   bool is_steady(TimePoint time) const {
     const auto is_recent = [&](TimePoint changed_at) {
-      return changed_at <= time && time < changed_at + settling_time;
+      return changed_at <= time && time < changed_at + steady_settling_time;
     };
     return std::ranges::none_of(
         viewers, [&](const ModelViewer& viewer) { return std::ranges::any_of(viewer.change_times, is_recent); });

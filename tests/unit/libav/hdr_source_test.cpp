@@ -18,7 +18,7 @@ using namespace std::string_literals;
 using testing::HasSubstr;
 using testing::Not;
 
-const std::string hevc = "-c:v libx265 -preset ultrafast -x265-params log-level=none:pools=1:scenecut=0:keyint=61";
+const std::string hdr_hevc = "-c:v libx265 -preset ultrafast -x265-params log-level=none:pools=1:scenecut=0:keyint=61";
 const std::string static_metadata =
     ":master-display='G(13250,34500)B(7500,3000)R(34000,16000)WP(15635,16450)L(10000000,50)':max-cll='1000,400'";
 // FFmpeg 7 ignores the output options -color_primaries and -color_trc.
@@ -88,28 +88,28 @@ struct HdrKind {
 
 void PrintTo(const HdrKind& kind, std::ostream* stream) { *stream << kind.name; }
 
-const std::string hdr10 = hevc + static_metadata + pq_labels;
+const std::string hdr10 = hdr_hevc + static_metadata + pq_labels;
 const std::vector<HdrKind> hdr_kinds{
     {.name = "Hdr10", .options = hdr10, .side_data = "max_content=1000"},
-    {.name = "Hlg", .options = hevc + hlg_labels, .range = VideoRange::hlg, .side_data = "arib-std-b67"},
+    {.name = "Hlg", .options = hdr_hevc + hlg_labels, .range = VideoRange::hlg, .side_data = "arib-std-b67"},
     {.name = "Hdr10Plus",
      .options = hdr10,
      .supplemental_codecs = "hvc1.2.4.L[0-9]+.90/cdm4",
      .side_data = "maxscl=5100/",
      .has_hdr10_plus = true},
     {.name = "DolbyVision5",
-     .options = hevc + " -color_range pc",
+     .options = hdr_hevc + " -color_range pc",
      .codecs = "dvh1.05.06",
      .side_data = "poly_coef=100 ",
      .dolby_vision_profile = 5},
     {.name = "DolbyVision5WithoutRecord",
-     .options = hevc + " -color_range pc",
+     .options = hdr_hevc + " -color_range pc",
      .codecs = "dvh1.05.01",
      .side_data = "poly_coef=100 ",
      .dolby_vision_profile = 5,
      .has_dolby_vision_record = false},
     {.name = "DolbyVision8WithSdr",
-     .options = hevc + " -colorspace bt709 -vf setparams=color_primaries=bt709:color_trc=bt709",
+     .options = hdr_hevc + " -colorspace bt709 -vf setparams=color_primaries=bt709:color_trc=bt709",
      .range = VideoRange::sdr,
      .supplemental_codecs = "dvh1.08.06/db2g",
      .side_data = "poly_coef=100 ",
@@ -123,7 +123,7 @@ const std::vector<HdrKind> hdr_kinds{
      .dolby_vision_profile = 8,
      .compatibility_id = 1},
     {.name = "DolbyVision8WithHlg",
-     .options = hevc + hlg_labels,
+     .options = hdr_hevc + hlg_labels,
      .range = VideoRange::hlg,
      .supplemental_codecs = "dvh1.08.06/db4h",
      .side_data = "poly_coef=100 ",
@@ -289,7 +289,7 @@ TEST_F(HdrFilmTest, DolbyVision7IsItsBaseLayer) {
 }
 
 TEST_F(HdrFilmTest, DolbyVision5RefusesOnlyTranscodes) {
-  generate_films({.options = hevc, .dolby_vision_profile = 5});
+  generate_films({.options = hdr_hevc, .dolby_vision_profile = 5});
   const FilmInfo info = IndexedFilm(workspace.get_path("film.mkv")).media.info;
   EXPECT_THAT(info.renditions, testing::ElementsAre(testing::Field(&Rendition::id, source_rendition)));
   EXPECT_THAT(info.transcode_refusal, HasSubstr("Dolby Vision profile 5"));
@@ -303,7 +303,7 @@ TEST_F(HdrFilmTest, DolbyVision5RefusesOnlyTranscodes) {
 }
 
 TEST_F(HdrFilmTest, ARecordThatAConversionHasKeptIsIgnored) {
-  generate_films({.options = hevc});
+  generate_films({.options = hdr_hevc});
   add_dolby_vision_record({.dolby_vision_profile = 5});
   // FFmpeg 5 copies the record to each output.
   workspace.run_command(
@@ -322,8 +322,9 @@ TEST_F(HdrFilmTest, ARecordThatAConversionHasKeptIsIgnored) {
 TEST_F(HdrFilmTest, WithoutARecordOnlyDolbyVision5RefusesTranscodes) {
   for (const int profile : {5, 7, 8}) {
     workspace.run_command("rm -f film.* plain.hevc");
-    generate_films(
-        {.options = profile == 5 ? hevc : hdr10, .dolby_vision_profile = profile, .has_dolby_vision_record = false});
+    generate_films({.options = profile == 5 ? hdr_hevc : hdr10,
+                    .dolby_vision_profile = profile,
+                    .has_dolby_vision_record = false});
     workspace.run_command("ffmpeg -v error -i film.mp4 -c copy film.ts");
     for (const char* file_name : {"film.mp4", "film.mkv", "film.ts", "film.hevc"}) {
       EXPECT_EQ(IndexedFilm(workspace.get_path(file_name)).media.info.transcode_refusal.empty(), profile != 5)
@@ -334,10 +335,10 @@ TEST_F(HdrFilmTest, WithoutARecordOnlyDolbyVision5RefusesTranscodes) {
 
 TEST_F(HdrFilmTest, ReleaseWithoutSourceIsLabelledWithItsHdrFormat) {
   const std::vector<std::pair<HdrKind, std::string>> cases{
-      {{.options = hevc}, ""},
+      {{.options = hdr_hevc}, ""},
       {{.options = hdr10}, "HDR10"},
-      {{.options = hevc + hlg_labels}, "HLG"},
-      {{.options = hevc, .dolby_vision_profile = 5, .has_dolby_vision_record = false}, "Dolby Vision"}};
+      {{.options = hdr_hevc + hlg_labels}, "HLG"},
+      {{.options = hdr_hevc, .dolby_vision_profile = 5, .has_dolby_vision_record = false}, "Dolby Vision"}};
   for (const auto& [kind, expected] : cases) {
     workspace.run_command("rm -f film.* plain.hevc");
     generate_films(kind);
@@ -354,7 +355,7 @@ TEST_F(HdrFilmTest, ReleaseWithoutSourceIsLabelledWithItsHdrFormat) {
 }
 
 TEST_F(HdrFilmTest, LabelsAndMetadataThatOnlyTheContainerHasAreKept) {
-  generate_films({.options = hevc});
+  generate_films({.options = hdr_hevc});
   workspace.run_command(
       "mkvmerge -q -o labelled.mkv --colour-matrix-coefficients 0:9 --colour-primaries 0:9 "
       "--colour-transfer-characteristics 0:16 --max-content-light 0:900 --max-frame-light 0:300 "

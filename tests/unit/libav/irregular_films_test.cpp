@@ -17,9 +17,9 @@ struct IrregularFilm {
 
 void PrintTo(const IrregularFilm& film, std::ostream* stream) { *stream << film.name; }
 
-const std::string h264 = FilmRecipe().video_options;
-const std::string mpeg4 = "-c:v mpeg4 -q:v 4 -g 50";
-const std::string mpeg2 = "-c:v mpeg2video -q:v 4 -bf 2 -g 15";
+const std::string irregular_h264 = FilmRecipe().video_options;
+const std::string irregular_mpeg4 = "-c:v mpeg4 -q:v 4 -g 50";
+const std::string irregular_mpeg2 = "-c:v mpeg2video -q:v 4 -bf 2 -g 15";
 const std::string remux = "ffmpeg -v error ";
 
 /// Joins the thirds of a.mkv, whose timestamps start at the `offsets_s`.
@@ -42,43 +42,45 @@ const FilmRecipe matroska{"a.mkv"};
 
 const std::vector<IrregularFilm> films{
     {"ProgramStream", {"a.mpg", "-q:v 3", "-c:a mp2"}},
-    {"VobWithBFrames", {"a.vob", mpeg2, "-c:a ac3 -ac 6", "25"}},
-    {"VobWithPcm", {"a.vob", mpeg2, "-c:a pcm_dvd -sample_fmt s16 -ac 2", "30000/1001"}},
+    {"VobWithBFrames", {"a.vob", irregular_mpeg2, "-c:a ac3 -ac 6", "25"}},
+    {"VobWithPcm", {"a.vob", irregular_mpeg2, "-c:a pcm_dvd -sample_fmt s16 -ac 2", "30000/1001"}},
     {"Flv", {"a.flv"}},
     {"FlvWithIndex", {"a.flv", "-c:v flv1 -q:v 4 -g 40 -flvflags add_keyframe_index", "-c:a libmp3lame -ar 44100"}},
     {"Wmv", {"a.wmv", "-c:v wmv2 -q:v 4 -g 60", "-c:a wmav2"}},
     {"OggTheora", {"a.ogv", "-c:v libtheora -q:v 7 -g 60", "-c:a libvorbis"}},
-    {"Nut", {"a.nut", h264, "-c:a flac"}},
-    {"Mxf", {"a.mxf", mpeg2, "-c:a pcm_s16le", "25"}},
+    {"Nut", {"a.nut", irregular_h264, "-c:a flac"}},
+    {"Mxf", {"a.mxf", irregular_mpeg2, "-c:a pcm_s16le", "25"}},
     {"RealMedia", {"a.rm", "-c:v rv20 -q:v 4 -g 40", "-c:a ac3", "25", "scale=320:192"}},
     {"DvInAvi", {"a.avi", "-c:v dvvideo", "-c:a pcm_s16le -ac 2", "25", "scale=720:576", 4.5}},
     {"Ivf", {"a.ivf", "-c:v libvpx -deadline realtime -cpu-used 8 -b:v 500k -g 60", "-an"}},
     {"Gif", {"a.gif", "", "-an", "25", "null", 4.5}},
-    {"ElementaryH264", {"a.h264", h264, "-an", "25"}},
-    {"ElementaryMpeg2", {"a.m2v", mpeg2, "-an", "25"}},
+    {"ElementaryH264", {"a.h264", irregular_h264, "-an", "25"}},
+    {"ElementaryMpeg2", {"a.m2v", irregular_mpeg2, "-an", "25"}},
     {"AviWithoutIndex",
-     {"a.avi", h264, "-c:a libmp3lame"},
+     {"a.avi", irregular_h264, "-c:a libmp3lame"},
      "head -c $(grep -abo idx1 a.avi | tail -1 | cut -d: -f1) a.avi > film"},
     {"AviCutShort",
-     {"a.avi", mpeg4, "-c:a ac3"},
+     {"a.avi", irregular_mpeg4, "-c:a ac3"},
      "head -c $(($(stat -c %s a.avi) * 2 / 3)) a.avi > film",
      {.missing_frame_count = 1}},
-    {"AviEmptyChunks", {"a.avi", mpeg4 + " -fps_mode vfr", "-c:a pcm_s16le", "24", "select='not(between(n,70,99))'"}},
+    {"AviEmptyChunks",
+     {"a.avi", irregular_mpeg4 + " -fps_mode vfr", "-c:a pcm_s16le", "24", "select='not(between(n,70,99))'"}},
     {"Mp4SparseFramesWithBursts",
-     {"a.mp4", h264 + " -fps_mode vfr", "-c:a aac", "30", "select='not(mod(n,9))+between(n,100,110)'"}},
+     {"a.mp4", irregular_h264 + " -fps_mode vfr", "-c:a aac", "30", "select='not(mod(n,9))+between(n,100,110)'"}},
     {"MatroskaAudioAhead", matroska, skew_audio(5, "matroska")},
     {"TsAudioAhead", matroska, skew_audio(4, "mpegts")},
     {"Mp4AudioAhead", matroska, skew_audio(7, "mp4")},
-    {"MatroskaLongAudioPackets", {"a.mkv", h264, "-c:a pcm_s16le -af asetnsamples=144000"}},
-    {"MatroskaLongLaces", {"a.mkv", h264, "-c:a flac -frame_size 32768"}, "mkvmerge -q -o film a.mkv"},
+    {"MatroskaLongAudioPackets", {"a.mkv", irregular_h264, "-c:a pcm_s16le -af asetnsamples=144000"}},
+    {"MatroskaLongLaces", {"a.mkv", irregular_h264, "-c:a flac -frame_size 32768"}, "mkvmerge -q -o film a.mkv"},
     {"MatroskaAudioOutlastsVideo", {.file_name = "a.mkv", .video_filter = "trim=duration=3.5"}},
-    {"AviAudioOutlastsVideo", {"a.avi", mpeg4, "-c:a ac3", "24", "trim=duration=3.5"}},
+    {"AviAudioOutlastsVideo", {"a.avi", irregular_mpeg4, "-c:a ac3", "24", "trim=duration=3.5"}},
     {"TsAudioOutlastsVideo", {.file_name = "a.ts", .video_filter = "trim=duration=3.5"}},
-    {"Mp4AudioPrecedesVideo", {"a.mp4", h264 + " -fps_mode passthrough", "-c:a aac", "24", "trim=start=3"}},
-    {"MatroskaAudioPrecedesVideo", {"a.mkv", h264 + " -fps_mode passthrough", "-c:a aac", "24", "trim=start=3"}},
-    {"MatroskaShortAudio", {"a.mkv", h264, "-c:a aac -af atrim=3:6"}, "", {.missing_block_count = 1}},
+    {"Mp4AudioPrecedesVideo", {"a.mp4", irregular_h264 + " -fps_mode passthrough", "-c:a aac", "24", "trim=start=3"}},
+    {"MatroskaAudioPrecedesVideo",
+     {"a.mkv", irregular_h264 + " -fps_mode passthrough", "-c:a aac", "24", "trim=start=3"}},
+    {"MatroskaShortAudio", {"a.mkv", irregular_h264, "-c:a aac -af atrim=3:6"}, "", {.missing_block_count = 1}},
     {"MatroskaWrongDuration",
-     {"a.mkv", h264, "-an"},
+     {"a.mkv", irregular_h264, "-an"},
      R"(LC_ALL=C sed 's/\x44\x89\x88\x40\xc1/\x44\x89\x88\x40\xbe/' a.mkv > film && ! cmp -s a.mkv film)"},
     {"MatroskaAviCompatibilityMode", {"a.mkv", "-c:v msmpeg4 -q:v 4 -g 60", "-c:a ac3"}},
     {"MatroskaFromAvi", {"a.avi", "-c:v mpeg4 -q:v 4 -g 60", "-c:a ac3"}, "mkvmerge -q -o film a.avi"},
@@ -88,20 +90,20 @@ const std::vector<IrregularFilm> films{
     {"Mp4Mpeg2WithEveryFrameFlagged",
      {"a.mp4", "-c:v mpeg2video -q:v 4 -g 30 -bf 0"},
      "LC_ALL=C sed s/stss/free/ a.mp4 > film"},
-    {"Mp4FragmentsWithoutTimes", {"a.ismv", h264 + " -bf 0"}},
+    {"Mp4FragmentsWithoutTimes", {"a.ismv", irregular_h264 + " -bf 0"}},
     {"MatroskaWrongFrameRate", matroska,
      "mkvmerge -q -o film a.mkv && mkvpropedit -q film -e track:v1 -s default-duration=66666667"},
     {"TsRestartingCounters", matroska,
      remux + "-i a.mkv -c copy -f segment -segment_time 4 part%d.ts && cat part?.ts > film"},
-    {"TsTimestampResets", matroska, join_thirds(h264 + " -c:a aac -f mpegts", "0 0 0"), join_tolerance},
-    {"TsTimestampJumps", matroska, join_thirds(h264 + " -c:a ac3 -f mpegts", "500 9000 20"), join_tolerance},
-    {"VobTimestampResets", matroska, join_thirds(mpeg2 + " -c:a ac3 -f dvd", "0 0 0"), join_tolerance},
+    {"TsTimestampResets", matroska, join_thirds(irregular_h264 + " -c:a aac -f mpegts", "0 0 0"), join_tolerance},
+    {"TsTimestampJumps", matroska, join_thirds(irregular_h264 + " -c:a ac3 -f mpegts", "500 9000 20"), join_tolerance},
+    {"VobTimestampResets", matroska, join_thirds(irregular_mpeg2 + " -c:a ac3 -f dvd", "0 0 0"), join_tolerance},
     {"TsCutAtBothEnds",
      {"a.ts"},
      "tail -c +40001 a.ts | head -c -30000 > film",
      {.missing_frame_count = 1, .time_error_s = 0.2}},
     {"TsLostPackets", {"a.ts"}, "(head -c $((188 * 900)) a.ts; tail -c +$((188 * 903 + 1)) a.ts) > film"},
-    {"TsIntraRefresh", {"a.ts", h264 + " -x264-params intra-refresh=1"}},
+    {"TsIntraRefresh", {"a.ts", irregular_h264 + " -x264-params intra-refresh=1"}},
 };
 
 class IrregularFilmTest : public testing::TestWithParam<IrregularFilm> {};
@@ -149,8 +151,9 @@ TEST(CadenceTest, TimestampsBetweenTwoGridPointsDoNotStutter) {
   for (const char* file_name : {"film.mkv", "film.flv"}) {
     for (const double shift : {0.35, 0.5, 0.65}) {
       const std::string filter = fmt::format("settb=1/90000,setpts='PTS+gte(N,48)*{}*1001/24000/TB'", shift);
-      IndexedFilm film(workspace.generate_film(
-          {file_name, h264 + " -fps_mode passthrough -enc_time_base:v 1/90000", "-an", "24000/1001", filter, 6}));
+      IndexedFilm film(
+          workspace.generate_film({file_name, irregular_h264 + " -fps_mode passthrough -enc_time_base:v 1/90000", "-an",
+                                   "24000/1001", filter, 6}));
       std::vector<int> barcodes = workspace.decode_barcodes(film.join_segments(film.play_through(), video_rendition));
       EXPECT_LE(barcodes.size(), 145) << file_name << ' ' << shift;
       EXPECT_EQ(std::ranges::unique(barcodes).begin() - barcodes.begin(), 144) << file_name << ' ' << shift;

@@ -6,12 +6,12 @@
 namespace playhead {
 namespace {
 
-const std::string h264 = "-c:v libx264 -preset veryfast";
-const std::string h264_open_gop = h264 + " -x264-params open-gop=1:slices=3";
-const std::string hevc = "-c:v libx265 -preset ultrafast -x265-params log-level=none:pools=2";
-const std::string vp9 = "-c:v libvpx-vp9 -deadline realtime -cpu-used 8";
-const std::string mpeg4 = "-c:v mpeg4 -q:v 4 -bf 2";
-const std::string mpeg2 = "-c:v mpeg2video -q:v 4 -bf 2";
+const std::string random_h264 = "-c:v libx264 -preset veryfast";
+const std::string random_h264_open_gop = random_h264 + " -x264-params open-gop=1:slices=3";
+const std::string random_hevc = "-c:v libx265 -preset ultrafast -x265-params log-level=none:pools=2";
+const std::string random_vp9 = "-c:v libvpx-vp9 -deadline realtime -cpu-used 8";
+const std::string random_mpeg4 = "-c:v mpeg4 -q:v 4 -bf 2";
+const std::string random_mpeg2 = "-c:v mpeg2video -q:v 4 -bf 2";
 
 struct Format {
   std::string muxer_options;
@@ -24,16 +24,20 @@ struct Format {
 };
 
 const std::vector<Format> formats{
-    {"-f matroska", {h264, h264_open_gop, hevc, vp9, mpeg4, mpeg2}, {"aac", "ac3", "flac", "libvorbis", "libmp3lame"}},
-    {"-f matroska -live 1", {h264, hevc, vp9}, {"aac", "eac3", "pcm_s16le"}},
-    {"-f mp4", {h264, h264_open_gop, hevc, vp9, mpeg4}, {"aac", "ac3", "libmp3lame"}},
-    {"-f mp4 -movflags frag_keyframe+delay_moov", {h264, hevc}, {"aac"}, false},
-    {"-f avi", {h264, mpeg4}, {"ac3", "libmp3lame", "pcm_s16le"}, false},
-    {"-f mpegts", {h264, h264_open_gop, hevc, mpeg2}, {"aac", "ac3", "mp2"}},
-    {"-f vob", {mpeg2}, {"ac3", "mp2"}},
-    {"-f flv", {h264}, {"aac"}, true, false},
-    {"-f asf", {"-c:v wmv2 -q:v 4", mpeg4}, {"wmav2", "libmp3lame"}, false, false},
-    {"-f nut", {h264, vp9}, {"flac", "mp2"}}};
+    {"-f matroska",
+     {random_h264, random_h264_open_gop, random_hevc, random_vp9, random_mpeg4, random_mpeg2},
+     {"aac", "ac3", "flac", "libvorbis", "libmp3lame"}},
+    {"-f matroska -live 1", {random_h264, random_hevc, random_vp9}, {"aac", "eac3", "pcm_s16le"}},
+    {"-f mp4",
+     {random_h264, random_h264_open_gop, random_hevc, random_vp9, random_mpeg4},
+     {"aac", "ac3", "libmp3lame"}},
+    {"-f mp4 -movflags frag_keyframe+delay_moov", {random_h264, random_hevc}, {"aac"}, false},
+    {"-f avi", {random_h264, random_mpeg4}, {"ac3", "libmp3lame", "pcm_s16le"}, false},
+    {"-f mpegts", {random_h264, random_h264_open_gop, random_hevc, random_mpeg2}, {"aac", "ac3", "mp2"}},
+    {"-f vob", {random_mpeg2}, {"ac3", "mp2"}},
+    {"-f flv", {random_h264}, {"aac"}, true, false},
+    {"-f asf", {"-c:v wmv2 -q:v 4", random_mpeg4}, {"wmav2", "libmp3lame"}, false, false},
+    {"-f nut", {random_h264, random_vp9}, {"flac", "mp2"}}};
 
 /// Set PLAYHEAD_RANDOM_FILM_COUNT to try more seeds.
 int get_seed_count() {
@@ -87,7 +91,7 @@ class DamagedMpeg4Test : public testing::TestWithParam<int> {};
 TEST_P(DamagedMpeg4Test, ShowsThePicturesOfFfmpeg) {
   const FilmWorkspace workspace;
   std::mt19937 random(GetParam());
-  workspace.generate_film({"film.mkv", mpeg4 + " -g 12", "-an", "25", "null", 5});
+  workspace.generate_film({"film.mkv", random_mpeg4 + " -g 12", "-an", "25", "null", 5});
   flip_video_bits(workspace, "film.mkv", 12, random);
   expect_straight_pictures(workspace, "film.mkv");
 }

@@ -15,9 +15,9 @@ namespace {
 using testing::IsEmpty;
 using testing::Not;
 
-const std::string h264 = "-c:v libx264 -preset veryfast -sc_threshold 0";
-const std::string hevc = "-c:v libx265 -preset ultrafast -x265-params log-level=none:pools=1:scenecut=0";
-const std::string vp9 = "-c:v libvpx-vp9 -deadline realtime -cpu-used 8";
+const std::string fidelity_h264 = "-c:v libx264 -preset veryfast -sc_threshold 0";
+const std::string fidelity_hevc = "-c:v libx265 -preset ultrafast -x265-params log-level=none:pools=1:scenecut=0";
+const std::string fidelity_vp9 = "-c:v libvpx-vp9 -deadline realtime -cpu-used 8";
 
 struct DecodedPicture {
   std::int64_t time_ms = 0;
@@ -210,8 +210,8 @@ TEST_P(RandomSourceTest, HeldFramesAndReorderingKeepEveryFrameAndItsDuration) {
   const auto draw_time_s = [&random](int limit_ms) { return static_cast<double>(random() % limit_ms) / 1000; };
   const double hold_begin_s = 0.3 + draw_time_s(5000);
   const double hold_end_s = hold_begin_s + 0.2 + draw_time_s(5000);
-  const std::string codec =
-      choose({h264 + " -bf 3 -b_strategy 0", h264 + " -bf 8 -b_strategy 0", h264 + " -bf 0", hevc, vp9});
+  const std::string codec = choose({fidelity_h264 + " -bf 3 -b_strategy 0", fidelity_h264 + " -bf 8 -b_strategy 0",
+                                    fidelity_h264 + " -bf 0", fidelity_hevc, fidelity_vp9});
   // A still picture often ends with a new scene.
   const double keyframe_s = random() % 2 == 0 ? hold_end_s : 1 + draw_time_s(5000);
   const std::string options = fmt::format(
@@ -234,7 +234,7 @@ TEST_F(SourceFidelityTest, RecoveryPointsAreUnplayableButDecodeInSequence) {
     for (const std::string file_name : {"film.mkv", "film.mp4"}) {
       SCOPED_TRACE(fmt::format("{} {}", option, file_name));
       // Only the keyframe at 1 s is an IDR picture, so indexing finds nothing wrong.
-      encode_video(fmt::format("{} -g 96 -forced-idr 1 -force_key_frames 0,1 -x264-params {}", h264, option),
+      encode_video(fmt::format("{} -g 96 -forced-idr 1 -force_key_frames 0,1 -x264-params {}", fidelity_h264, option),
                    file_name);
       remove_encoder_options(file_name);
       ASSERT_TRUE(remux_file(file_name));
@@ -247,7 +247,7 @@ TEST_F(SourceFidelityTest, RecoveryPointsAreUnplayableButDecodeInSequence) {
 TEST_F(SourceFidelityTest, OpenGopsOfH264PlayFromEveryRecoveryPoint) {
   for (const std::string file_name : {"film.mkv", "film.mp4"}) {
     SCOPED_TRACE(file_name);
-    encode_video(h264 + " -g 72 -x264-params open-gop=1:b-adapt=0:bframes=4", file_name);
+    encode_video(fidelity_h264 + " -g 72 -x264-params open-gop=1:b-adapt=0:bframes=4", file_name);
     remove_encoder_options(file_name);
     ASSERT_TRUE(remux_file(file_name));
     EXPECT_TRUE(film->media.info.get_rendition(source_rendition).has_recovery_points);
@@ -257,7 +257,7 @@ TEST_F(SourceFidelityTest, OpenGopsOfH264PlayFromEveryRecoveryPoint) {
 }
 
 TEST_F(SourceFidelityTest, AFalseSyncSampleIsUnplayable) {
-  encode_video(h264 + " -g 72 -bf 0", "film.mp4");
+  encode_video(fidelity_h264 + " -g 72 -bf 0", "film.mp4");
   // The third sync sample moves from 6 s to 5 s.
   edit_file("film.mp4",
             [](std::string& content) { content.replace(content.rfind("stss") + 20, 4, encode_integer<4>(121)); });
@@ -269,7 +269,7 @@ TEST_F(SourceFidelityTest, AFalseSyncSampleIsUnplayable) {
 TEST_F(SourceFidelityTest, FramesFromAHoleUpToTheNextKeyframeAreHiddenFromBrowsers) {
   for (const std::string file_name : {"film.mp4", "film.mkv"}) {
     SCOPED_TRACE(file_name);
-    encode_video(h264 + " -g 96 -bf 0", file_name);
+    encode_video(fidelity_h264 + " -g 96 -bf 0", file_name);
     const std::vector<ByteRange> packets = list_packets(workspace, file_name, "v");
     edit_file(file_name,
               [&](std::string& content) { std::fill(&content[packets[110].end - 24], &content[packets[120].end], 0); });
@@ -286,7 +286,7 @@ TEST_F(SourceFidelityTest, FramesFromAHoleUpToTheNextKeyframeAreHiddenFromBrowse
 
 TEST_F(SourceFidelityTest, ZeroPaddingBeforeSilentPcmIsNoHole) {
   using namespace std::string_literals;
-  encode_video(h264 + " -g 48 -bf 0", "film.h264");
+  encode_video(fidelity_h264 + " -g 48 -bf 0", "film.h264");
   edit_file("film.h264", [](std::string& content) {
     for (std::size_t offset = 0; (offset = content.find("\0\0\0\1\x41"s, offset + 64)) != std::string::npos;) {
       content.insert(offset, 32, '\0');
@@ -299,7 +299,7 @@ TEST_F(SourceFidelityTest, ZeroPaddingBeforeSilentPcmIsNoHole) {
 }
 
 TEST_F(SourceFidelityTest, ARepeatedTimestampDoesNotShiftTheLaterFrames) {
-  encode_video(h264 + " -g 48 -bf 0", "plain.mkv");
+  encode_video(fidelity_h264 + " -g 48 -bf 0", "plain.mkv");
   workspace.run_command(
       R"(ffmpeg -v error -i plain.mkv -c copy -bsf:v 'setts=ts=if(eq(N\,30)\,PREV_OUTPTS\,TS)' film.mkv)");
   ASSERT_TRUE(remux_file("film.mkv"));
@@ -307,7 +307,7 @@ TEST_F(SourceFidelityTest, ARepeatedTimestampDoesNotShiftTheLaterFrames) {
 }
 
 TEST_F(SourceFidelityTest, AFrameWithADamagedTimestampGetsTheTimeThatItsNeighboursLeaveFree) {
-  for (const std::string& codec : {h264 + " -bf 0", h264 + " -bf 3 -b_strategy 0", hevc}) {
+  for (const std::string& codec : {fidelity_h264 + " -bf 0", fidelity_h264 + " -bf 3 -b_strategy 0", fidelity_hevc}) {
     encode_video(codec + " -g 96", "plain.mkv");
     for (const int number : {1, 47, 50, 91, 130}) {
       SCOPED_TRACE(fmt::format("{} {}", codec, number));
@@ -323,7 +323,7 @@ TEST_F(SourceFidelityTest, AFrameWithADamagedTimestampGetsTheTimeThatItsNeighbou
 
 TEST_F(SourceFidelityTest, ADamagedTimestampInTheLastKeyframeIntervalDoesNotExtendTheFilm) {
   for (const std::string options : {"-bf 0 -f matroska", "-bf 3 -f matroska", "-bf 3 -f mp4"}) {
-    encode_video(fmt::format("{} -b_strategy 0 -g 96 {}", h264, options), "plain");
+    encode_video(fmt::format("{} -b_strategy 0 -g 96 {}", fidelity_h264, options), "plain");
     for (const auto& [number, error_s] : {std::pair(193, 1000), {230, 5}, {278, 1000}, {282, 20}}) {
       SCOPED_TRACE(fmt::format("{} {}", options, number));
       write_damaged_film(number, error_s, options);
@@ -336,7 +336,7 @@ TEST_F(SourceFidelityTest, ADamagedTimestampInTheLastKeyframeIntervalDoesNotExte
 
 TEST_F(SourceFidelityTest, AKeyframeWithADamagedTimestampCostsOnlyItsSeekPoint) {
   for (const std::string options : {"-bf 0 -f matroska", "-bf 3 -f matroska", "-bf 3 -f mp4"}) {
-    encode_video(fmt::format("{} -b_strategy 0 -g 48 {}", h264, options), "plain");
+    encode_video(fmt::format("{} -b_strategy 0 -g 48 {}", fidelity_h264, options), "plain");
     for (const auto& [number, error_s] : {std::pair(48, 7), {96, 1000}, {240, 1000}}) {
       SCOPED_TRACE(fmt::format("{} {}", options, number));
       write_damaged_film(number, error_s, options);
@@ -348,7 +348,7 @@ TEST_F(SourceFidelityTest, AKeyframeWithADamagedTimestampCostsOnlyItsSeekPoint) 
 
 TEST_F(SourceFidelityTest, ARunOfDamagedTimestampsKeepsItsOrder) {
   for (const std::string options : {"-bf 0 -f matroska", "-bf 3 -f matroska", "-bf 3 -f mp4"}) {
-    encode_video(fmt::format("{} -b_strategy 0 -g 96 {}", h264, options), "plain");
+    encode_video(fmt::format("{} -b_strategy 0 -g 96 {}", fidelity_h264, options), "plain");
     for (const auto& [number, count] : {std::pair(10, 3), {100, 80}, {130, 20}, {230, 50}}) {
       SCOPED_TRACE(fmt::format("{} {}", options, number));
       write_damaged_film(number, 1000, options, count);
@@ -360,7 +360,7 @@ TEST_F(SourceFidelityTest, ARunOfDamagedTimestampsKeepsItsOrder) {
 
 TEST_F(SourceFidelityTest, ARunOfDamagedTimestampsAcrossKeyframesCostsOnlyTheirSeekPoints) {
   for (const std::string options : {"-bf 0 -f matroska", "-bf 3 -f matroska", "-bf 3 -f mp4"}) {
-    encode_video(fmt::format("{} -b_strategy 0 -g 48 {}", h264, options), "plain", "48");
+    encode_video(fmt::format("{} -b_strategy 0 -g 48 {}", fidelity_h264, options), "plain", "48");
     for (const auto& [number, count] : {std::pair(80, 30), {96, 20}, {30, 130}, {10, 310}, {500, 40}}) {
       SCOPED_TRACE(fmt::format("{} {}", options, number));
       write_damaged_film(number, 1000, options, count);
@@ -372,7 +372,7 @@ TEST_F(SourceFidelityTest, ARunOfDamagedTimestampsAcrossKeyframesCostsOnlyTheirS
 
 TEST_F(SourceFidelityTest, ARunOfDamagedTimestampsAtAVariableRateKeepsEveryFrame) {
   const std::string options = "-bf 0 -f matroska";
-  encode_video(fmt::format(R"({} -g 48 -vf 'select=mod(n+1\,5)' -fps_mode vfr {})", h264, options), "plain");
+  encode_video(fmt::format(R"({} -g 48 -vf 'select=mod(n+1\,5)' -fps_mode vfr {})", fidelity_h264, options), "plain");
   write_damaged_film(80, 1000, options, 30);
   ASSERT_TRUE(remux_file("film"));
   const std::vector<DecodedPicture> expected = decode_file("plain");
@@ -386,7 +386,7 @@ TEST_F(SourceFidelityTest, ARunOfDamagedTimestampsAtAVariableRateKeepsEveryFrame
 
 TEST_F(SourceFidelityTest, ALastFrameAfterAStillPictureKeepsItsTime) {
   for (const std::string file_name : {"film.mkv", "film.mp4"}) {
-    encode_video(h264 + R"( -bf 3 -b_strategy 0 -g 96 -vf 'setpts=PTS+5/TB*eq(N\,287)' -fps_mode passthrough)",
+    encode_video(fidelity_h264 + R"( -bf 3 -b_strategy 0 -g 96 -vf 'setpts=PTS+5/TB*eq(N\,287)' -fps_mode passthrough)",
                  file_name);
     EXPECT_EQ(IndexedFilm(workspace.get_path(file_name)).media.info.timeline.frame_count, 288 + 5 * 24) << file_name;
   }
@@ -396,8 +396,8 @@ TEST_F(SourceFidelityTest, AnOmittedFrameDoesNotRemoveTheFinalStillPicture) {
   for (const int b_frame_count : {0, 3}) {
     for (const int omitted_number : {92, 98}) {
       encode_video(
-          fmt::format(R"({} -bf {} -b_strategy 0 -g 48 -fps_mode vfr -vf 'select=lt(n\,100)*(n-{})+eq(n\,287)')", h264,
-                      b_frame_count, omitted_number),
+          fmt::format(R"({} -bf {} -b_strategy 0 -g 48 -fps_mode vfr -vf 'select=lt(n\,100)*(n-{})+eq(n\,287)')",
+                      fidelity_h264, b_frame_count, omitted_number),
           "film.mp4");
       EXPECT_EQ(IndexedFilm(workspace.get_path("film.mp4")).media.info.timeline.frame_count, 288) << omitted_number;
     }
@@ -406,7 +406,7 @@ TEST_F(SourceFidelityTest, AnOmittedFrameDoesNotRemoveTheFinalStillPicture) {
 
 TEST_F(SourceFidelityTest, ADamagedTimestampAmongTheLastReorderedFramesDoesNotExtendTheFilm) {
   for (const std::string options : {"-bf 0 -f matroska", "-bf 3 -f matroska", "-bf 3 -f mp4"}) {
-    encode_video(fmt::format("{} -b_strategy 0 -g 96 {}", h264, options), "plain");
+    encode_video(fmt::format("{} -b_strategy 0 -g 96 {}", fidelity_h264, options), "plain");
     for (const int number : {286, options.starts_with("-bf 0") ? 285 : 287}) {
       SCOPED_TRACE(fmt::format("{} {}", options, number));
       write_damaged_film(number, 20, options);
@@ -419,7 +419,7 @@ TEST_F(SourceFidelityTest, ADamagedTimestampAmongTheLastReorderedFramesDoesNotEx
 
 TEST_F(SourceFidelityTest, ADamagedTimestampOfTheLastPacketDoesNotExtendAFilmWithoutAnIndex) {
   for (const std::string options : {"-f flv", "-f mpegts"}) {
-    encode_video(fmt::format("{} -b_strategy 0 -g 96 -bf 3 {}", h264, options), "plain");
+    encode_video(fmt::format("{} -b_strategy 0 -g 96 -bf 3 {}", fidelity_h264, options), "plain");
     write_damaged_film(287, 20, options);
     EXPECT_EQ(IndexedFilm(workspace.get_path("film")).media.info.timeline.frame_count, 288) << options;
   }
@@ -427,7 +427,7 @@ TEST_F(SourceFidelityTest, ADamagedTimestampOfTheLastPacketDoesNotExtendAFilmWit
 
 TEST_F(SourceFidelityTest, ALastTimestampAfterTheStatedDurationDoesNotExtendTheFilm) {
   for (const auto& [b_frame_count, number] : {std::pair(0, 287), {3, 285}}) {
-    encode_video(fmt::format("{} -b_strategy 0 -g 96 -bf {} -f matroska", h264, b_frame_count), "plain");
+    encode_video(fmt::format("{} -b_strategy 0 -g 96 -bf {} -f matroska", fidelity_h264, b_frame_count), "plain");
     write_damaged_film(number, 20, "-f matroska");
     copy_stated_duration("plain", "film");
     EXPECT_EQ(IndexedFilm(workspace.get_path("film")).media.info.timeline.frame_count, 288);
@@ -440,7 +440,7 @@ TEST_F(SourceFidelityTest, KeyframesInQuickSuccessionLeaveEveryTimestampAsItIs) 
   for (const std::string options : {"-g 48 -forced-idr 1 -force_key_frames 5,5.125,5.25,5.375", "-g 4"}) {
     for (const std::string file_name : {"film.mkv", "film.mp4"}) {
       SCOPED_TRACE(fmt::format("{} {}", options, file_name));
-      encode_video(fmt::format("{} -bf 3 -b_strategy 0 {}", h264, options), file_name);
+      encode_video(fmt::format("{} -bf 3 -b_strategy 0 {}", fidelity_h264, options), file_name);
       ASSERT_TRUE(remux_file(file_name));
       expect_frames_of_ffmpeg(file_name);
     }
@@ -448,14 +448,14 @@ TEST_F(SourceFidelityTest, KeyframesInQuickSuccessionLeaveEveryTimestampAsItIs) 
 }
 
 TEST_F(SourceFidelityTest, AKeyframeThatIsNoSeekPointLosesNoFrameAbove30FramesPerSecond) {
-  encode_video(h264 + " -bf 0 -g 999 -force_key_frames 0,1,3,5,7,9,11", "film.mkv", "48");
+  encode_video(fidelity_h264 + " -bf 0 -g 999 -force_key_frames 0,1,3,5,7,9,11", "film.mkv", "48");
   ASSERT_TRUE(remux_file("film.mkv"));
   ASSERT_FALSE(film->media.info.timeline.is_seek_point(SegmentIndex(1)));
   expect_frames_of_ffmpeg("film.mkv");
 }
 
 TEST_F(SourceFidelityTest, AnIndexThatListsEveryFrameGivesNoSource) {
-  for (const std::string& codec : {h264, hevc, vp9}) {
+  for (const std::string& codec : {fidelity_h264, fidelity_hevc, fidelity_vp9}) {
     encode_video(codec + " -g 100", "film.mp4");
     workspace.run_command(
         "ffmpeg -v error -y -i film.mp4 -c copy film.mkv && mkvmerge -q -o cues.mkv --cues 0:all film.mkv");
@@ -466,7 +466,7 @@ TEST_F(SourceFidelityTest, AnIndexThatListsEveryFrameGivesNoSource) {
 }
 
 TEST_F(SourceFidelityTest, EditsGiveTheFramesOfFfmpegOrNoSource) {
-  encode_video(h264 + " -g 48 -video_track_timescale 24000", "plain.mp4");
+  encode_video(fidelity_h264 + " -g 48 -video_track_timescale 24000", "plain.mp4");
   const std::string plain = read_file(workspace.get_path("plain.mp4"));
   int source_count = 0;
   // The start and the duration of each edit in milliseconds.
@@ -499,7 +499,7 @@ TEST_F(SourceFidelityTest, EditsGiveTheFramesOfFfmpegOrNoSource) {
 }
 
 TEST_F(SourceFidelityTest, ASecondSampleEntryGivesNoSource) {
-  encode_video(h264 + " -g 48", "film.mp4");
+  encode_video(fidelity_h264 + " -g 48", "film.mp4");
   ASSERT_TRUE(remux_file("film.mp4"));
   edit_file("film.mp4", [](std::string& content) {
     const std::size_t entry_offset = content.rfind("stsd") + 12;
@@ -514,7 +514,7 @@ TEST_F(SourceFidelityTest, ASecondSampleEntryGivesNoSource) {
 }
 
 TEST_F(SourceFidelityTest, ParameterSetsInTheBitstreamPlayUnlessTheyChangeThePicture) {
-  const std::string options = h264 + " -g 48 -t 4 -bf 0 -x264-params repeat-headers=1";
+  const std::string options = fidelity_h264 + " -g 48 -t 4 -bf 0 -x264-params repeat-headers=1";
   encode_video(options, "first.mkv");
   encode_video(options + " -ss 4 -coder 0", "second.mkv");
   encode_video(options + " -ss 8 -colorspace bt709", "third.mkv");
@@ -527,7 +527,7 @@ TEST_F(SourceFidelityTest, ParameterSetsInTheBitstreamPlayUnlessTheyChangeThePic
 }
 
 TEST_F(SourceFidelityTest, TheInitSegmentGetsTheParameterSetsThatOnlyTheBitstreamHas) {
-  encode_video(hevc + ":repeat-headers=1:keyint=48", "film.mp4");
+  encode_video(fidelity_hevc + ":repeat-headers=1:keyint=48", "film.mp4");
   // The number of arrays follows 22 bytes of the record.
   edit_file("film.mp4", [](std::string& content) { content[content.rfind("hvcC") + 26] = 0; });
   ASSERT_TRUE(remux_file("film.mp4"));
@@ -537,25 +537,27 @@ TEST_F(SourceFidelityTest, TheInitSegmentGetsTheParameterSetsThatOnlyTheBitstrea
 
 TEST_F(SourceFidelityTest, ContainerAndBitstreamBothStateTheShapeAndTheColours) {
   const std::string entries = "sample_aspect_ratio,color_range,color_space,color_transfer,color_primaries";
-  for (const std::string& codec : {h264 + " -x264-params repeat-headers=1", hevc}) {
+  for (const std::string& codec : {fidelity_h264 + " -x264-params repeat-headers=1", fidelity_hevc}) {
     encode_video(codec + " -t 2 -g 24", "plain.mkv");
     workspace.run_command("mkvmerge -q -o film.mkv --aspect-ratio 0:2 plain.mkv");
     ASSERT_TRUE(remux_file("film.mkv"));
     EXPECT_EQ(probe_output(entries), "4:3,tv,smpte170m,bt709,bt709\n4:3,tv,smpte170m,bt709,bt709\n") << codec;
   }
-  encode_video(h264 + " -t 1 -g 12 -vf scale=1280:536,setsar=1", "film.mkv");
+  encode_video(fidelity_h264 + " -t 1 -g 12 -vf scale=1280:536,setsar=1", "film.mkv");
   ASSERT_TRUE(remux_file("film.mkv"));
   EXPECT_EQ(probe_output(entries), "1:1,tv,bt709,bt709,bt709\n1:1,tv,bt709,bt709,bt709\n");
   EXPECT_FALSE(film->media.info.find_rendition(source_rendition)->is_full_range);
-  encode_video(h264 + " -t 1 -g 12 -pix_fmt yuvj420p", "film.mkv");
+  encode_video(fidelity_h264 + " -t 1 -g 12 -pix_fmt yuvj420p", "film.mkv");
   ASSERT_TRUE(remux_file("film.mkv"));
   EXPECT_EQ(probe_output("color_range"), "pc\npc\n");
   EXPECT_TRUE(film->media.info.find_rendition(source_rendition)->is_full_range);
 }
 
 TEST_F(SourceFidelityTest, TheLadderHasAShapeThatOnlyTheBitstreamStates) {
-  for (const auto& [codec, file_name] :
-       {std::pair(h264, "film.mp4"), {hevc, "film.mp4"}, {h264, "film.avi"}, {"-c:v mpeg4", "film.avi"}}) {
+  for (const auto& [codec, file_name] : {std::pair(fidelity_h264, "film.mp4"),
+                                         {fidelity_hevc, "film.mp4"},
+                                         {fidelity_h264, "film.avi"},
+                                         {"-c:v mpeg4", "film.avi"}}) {
     encode_video(codec + " -t 1 -g 12 -vf setsar=2", "wide.mp4");
     workspace.run_command(fmt::format("ffmpeg -v error -y -i wide.mp4 -c copy -aspect 96:64 {}", file_name));
     edit_file(file_name, [](std::string& content) {
@@ -571,7 +573,7 @@ TEST_F(SourceFidelityTest, TheLadderHasAShapeThatOnlyTheBitstreamStates) {
 }
 
 TEST_F(SourceFidelityTest, BFramesWithDecodingTimesGiveNoSourceAndALadderInOrder) {
-  for (const auto& [options, stream] : {std::pair(h264, "film.h264"), {hevc, "film.hevc"}}) {
+  for (const auto& [options, stream] : {std::pair(fidelity_h264, "film.h264"), {fidelity_hevc, "film.hevc"}}) {
     workspace.generate_film({stream, options + " -g 48", "-an", "24", "null", 5});
     workspace.run_command(
         fmt::format("ffmpeg -v fatal -y -r 24 -i {} -c copy -use_editlist 0 film.mp4 && ffmpeg -v fatal -y -i film.mp4 "
@@ -587,7 +589,8 @@ TEST_F(SourceFidelityTest, BFramesWithDecodingTimesGiveNoSourceAndALadderInOrder
 }
 
 TEST_F(SourceFidelityTest, AStillPictureKeepsItsSound) {
-  const FilmRecipe recipe{.video_options = h264 + " -g 60 -fps_mode vfr", .video_filter = "select='lt(t,2)+gt(t,6.5)'"};
+  const FilmRecipe recipe{.video_options = fidelity_h264 + " -g 60 -fps_mode vfr",
+                          .video_filter = "select='lt(t,2)+gt(t,6.5)'"};
   IndexedFilm still(workspace.generate_film(recipe));
   const auto encoder = still.open_encoder();
   EncodeMonitor monitor;

@@ -20,28 +20,29 @@ struct SourceKind {
 void PrintTo(const SourceKind& kind, std::ostream* stream) { *stream << kind.name; }
 
 const std::string irregular_keyframes = " -g 250 -force_key_frames 0,1.3,6.1,7.2";
-const std::string h264 = "-c:v libx264 -preset veryfast -sc_threshold 0 -x264-params b-adapt=0" + irregular_keyframes;
-const std::string hevc = "-c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=61:scenecut=0";
+const std::string source_h264 =
+    "-c:v libx264 -preset veryfast -sc_threshold 0 -x264-params b-adapt=0" + irregular_keyframes;
+const std::string source_hevc = "-c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=61:scenecut=0";
 
 const std::vector<SourceKind> source_kinds{
-    {"MatroskaH264", {"film.mkv", h264}, "avc1.6400[0-9a-f]{2}"},
-    {"Mp4H264", {"film.mp4", h264}, "avc1.6400[0-9a-f]{2}"},
-    {"NtscRate", {"film.mkv", h264, "-c:a aac", "24000/1001"}, "avc1.*"},
-    {"FiftyFramesPerSecond", {"film.mkv", h264, "-c:a aac", "50"}, "avc1.*"},
-    {"SixtyFramesPerSecond", {"film.mp4", h264, "-c:a aac", "60"}, "avc1.*"},
-    {"MatroskaOpenGopHevc", {"film.mkv", hevc}, "hvc1.1.6.L[0-9]+.90"},
-    {"Mp4OpenGopHevc10Bit", {"film.mp4", hevc + " -pix_fmt yuv420p10le"}, "hvc1.2.4.L[0-9]+.90"},
+    {"MatroskaH264", {"film.mkv", source_h264}, "avc1.6400[0-9a-f]{2}"},
+    {"Mp4H264", {"film.mp4", source_h264}, "avc1.6400[0-9a-f]{2}"},
+    {"NtscRate", {"film.mkv", source_h264, "-c:a aac", "24000/1001"}, "avc1.*"},
+    {"FiftyFramesPerSecond", {"film.mkv", source_h264, "-c:a aac", "50"}, "avc1.*"},
+    {"SixtyFramesPerSecond", {"film.mp4", source_h264, "-c:a aac", "60"}, "avc1.*"},
+    {"MatroskaOpenGopHevc", {"film.mkv", source_hevc}, "hvc1.1.6.L[0-9]+.90"},
+    {"Mp4OpenGopHevc10Bit", {"film.mp4", source_hevc + " -pix_fmt yuv420p10le"}, "hvc1.2.4.L[0-9]+.90"},
     {"Vp9",
      {"film.webm", "-c:v libvpx-vp9 -deadline realtime -cpu-used 8" + irregular_keyframes, "-c:a libopus"},
      "vp09.00.30.08"},
     {"Av1", {"film.mkv", "-c:v libaom-av1 -usage realtime -cpu-used 8 -g 70"}, "av01.0.0[0-9]M.08"},
-    {"TransportStream", {"film.ts", h264}},
+    {"TransportStream", {"film.ts", source_h264}},
     {"Mpeg4", {"film.mkv", "-c:v mpeg4 -g 48"}},
-    {"H264With10Bits", {"film.mkv", h264 + " -pix_fmt yuv420p10le"}},
-    {"H264With444", {"film.mkv", h264 + " -pix_fmt yuv444p"}},
+    {"H264With10Bits", {"film.mkv", source_h264 + " -pix_fmt yuv420p10le"}},
+    {"H264With444", {"film.mkv", source_h264 + " -pix_fmt yuv444p"}},
     {"OpenGopH264", {"film.mkv", "-c:v libx264 -preset veryfast -g 48 -x264-params open-gop=1"}, "avc1.*"},
     {"IntraRefresh", {"film.mkv", "-c:v libx264 -preset veryfast -g 48 -x264-params intra-refresh=1"}},
-    {"Interlaced", {"film.mkv", h264 + " -flags +ildct+ilme"}},
+    {"Interlaced", {"film.mkv", source_h264 + " -flags +ildct+ilme"}},
 };
 
 class SourceRenditionTest : public testing::TestWithParam<SourceKind> {};
@@ -184,7 +185,7 @@ TEST(SourceBitRateTest, AudioWithAVariableRateOrLongFramesIsSampledAfterItsSilen
 TEST(VariableRateSourceTest, HoldsEachFrameOnceIfTheIndexMisplacesKeyframes) {
   for (const std::string filter : {"select='lt(t,4)+not(mod(n,3))'", "select='gt(t,4)+not(mod(n,3))'"}) {
     const FilmWorkspace workspace;
-    IndexedFilm film(workspace.generate_film({"film.mp4", h264 + " -fps_mode vfr", "-an", "30", filter}));
+    IndexedFilm film(workspace.generate_film({"film.mp4", source_h264 + " -fps_mode vfr", "-an", "30", filter}));
     const auto encoder = film.open_encoder();
     EncodeMonitor monitor;
     std::vector<RenditionBytes> segments;

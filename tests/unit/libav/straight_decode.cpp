@@ -7,8 +7,8 @@
 namespace playhead {
 namespace {
 
-constexpr int sample_rate = 6000;
-constexpr int block_size = sample_rate / 20;
+constexpr int decoded_sample_rate = 6000;
+constexpr int block_size = decoded_sample_rate / 20;
 /// The blocks at both ends, where the source's encoder distorts the abrupt tone or the film's end cuts its padding.
 constexpr int margin_size = 3 * block_size;
 
@@ -49,13 +49,13 @@ bool has_block(const std::vector<float>& samples, std::span<const float> block, 
 }
 
 void expect_sound(const std::vector<float>& actual, const std::vector<float>& expected, DecodeTolerance tolerance) {
-  ASSERT_GT(expected.size(), sample_rate);
+  ASSERT_GT(expected.size(), decoded_sample_rate);
   std::vector<double> missing_times_s;
   for (std::int64_t offset = margin_size; offset + margin_size + block_size < std::ssize(expected);
        offset += block_size) {
     if (!has_block(actual, std::span(expected).subspan(offset, block_size), offset,
-                   std::lround(tolerance.time_error_s * sample_rate))) {
-      missing_times_s.push_back(static_cast<double>(offset) / sample_rate);
+                   std::lround(tolerance.time_error_s * decoded_sample_rate))) {
+      missing_times_s.push_back(static_cast<double>(offset) / decoded_sample_rate);
     }
   }
   EXPECT_THAT(missing_times_s, testing::SizeIs(testing::Le(tolerance.missing_block_count)));
@@ -88,10 +88,11 @@ void expect_straight_decode(const FilmWorkspace& workspace, const std::string& f
   double straight_duration_s = timeline.get_frame_time_s(std::ssize(straight_barcodes));
   if (has_audio) {
     write_file(workspace.get_path("audio.mp4"), film.join_segments(segments, audio_rendition));
-    const std::string filter = fmt::format("pan=mono|c0=c0,aresample={}", sample_rate);
+    const std::string filter = fmt::format("pan=mono|c0=c0,aresample={}", decoded_sample_rate);
     const std::vector<float> straight_samples = workspace.decode_source_samples("straight.nut", filter);
     expect_sound(workspace.decode_source_samples("audio.mp4", filter), straight_samples, tolerance);
-    straight_duration_s = std::max(straight_duration_s, static_cast<double>(straight_samples.size()) / sample_rate);
+    straight_duration_s =
+        std::max(straight_duration_s, static_cast<double>(straight_samples.size()) / decoded_sample_rate);
   }
   EXPECT_NEAR(timeline.get_duration_s(), straight_duration_s, 0.25 + tolerance.time_error_s);
 }

@@ -9,7 +9,7 @@ namespace {
 constexpr int max_host_count = 7;
 constexpr int round_count = 2;
 constexpr int steps_per_round = 14;
-constexpr int record_count = 4;
+constexpr int history_record_count = 4;
 
 /// What a round may do beyond faults that pass. The fleet promises to survive one of these at a time.
 enum class Loss { none, empty_disk, damaged_file, forgotten_host, retirement, old_disk };
@@ -216,7 +216,7 @@ class HistoryRun : private MemberFleet {
       if (!hosts.contains(number) || !starts_.at(number).is_ready()) {
         continue;
       }
-      const std::string record = get_record(draw_index(record_count));
+      const std::string record = get_record(draw_index(history_record_count));
       if (const int kind = draw_index(6); kind < 2) {
         history_.start_put(number, record);
       } else if (kind == 2) {
@@ -266,7 +266,7 @@ class HistoryRun : private MemberFleet {
       run_load(1s);
     }
     has_new_disk_ = false;
-    for (int index = 0; index < record_count; ++index) {
+    for (int index = 0; index < history_record_count; ++index) {
       const std::array results{history_.start_read(draw_member(), get_record(index)),
                                history_.start_put(draw_member(), get_record(index))};
       ASSERT_TRUE(time.advance_until([&] { return std::ranges::all_of(results, &Future<bool>::is_ready); }, 1min));

@@ -8,20 +8,20 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-const TimePoint now(100s);
-const Priority waiting{Urgency::waiting, now};
-const Priority run_ahead{Urgency::playback, now + 30s};
+const TimePoint scheduling_time(100s);
+const Priority waiting{Urgency::waiting, scheduling_time};
+const Priority run_ahead{Urgency::playback, scheduling_time + 30s};
 
 SegmentKey make_key(std::int64_t index, const std::string& film = "film") {
   return {{FilmId(film), ProfileId("profile"), source_rendition}, SegmentIndex(index)};
 }
 
 std::vector<RemuxAssignment> assign(const std::vector<RemuxWork>& queued, const std::vector<RemuxSlotSnapshot>& slots) {
-  return assign_remux_slots(queued, slots, false, now);
+  return assign_remux_slots(queued, slots, false, scheduling_time);
 }
 
 TEST(RemuxSchedulerTest, WaitingViewerPrecedesAnyNumberOfSpeculativeJobs) {
-  std::vector<RemuxWork> queued(1024, {make_key(1), {Urgency::speculative, now - 1h}});
+  std::vector<RemuxWork> queued(1024, {make_key(1), {Urgency::speculative, scheduling_time - 1h}});
   queued.push_back({make_key(9), waiting});
   EXPECT_THAT(assign(queued, {{.job = waiting}, {}}), ElementsAre(RemuxAssignment{1024, 1}));
 }
@@ -29,12 +29,13 @@ TEST(RemuxSchedulerTest, WaitingViewerPrecedesAnyNumberOfSpeculativeJobs) {
 TEST(RemuxSchedulerTest, RunAheadLeavesHalfOfTheSlotsToUrgentJobs) {
   const std::vector<RemuxSlotSnapshot> slots{{.job = run_ahead}, {.job = run_ahead}, {}, {}};
   EXPECT_THAT(assign({{make_key(1), run_ahead}}, slots), IsEmpty());
-  EXPECT_THAT(assign({{make_key(1), {Urgency::playback, now + 1s}}}, slots), ElementsAre(RemuxAssignment{0, 2}));
+  EXPECT_THAT(assign({{make_key(1), {Urgency::playback, scheduling_time + 1s}}}, slots),
+              ElementsAre(RemuxAssignment{0, 2}));
 }
 
 TEST(RemuxSchedulerTest, RunAheadLeavesTheCoresToAnAwaitedEncoder) {
   const std::vector<RemuxWork> queued{{make_key(1), run_ahead}, {make_key(9), waiting}};
-  EXPECT_THAT(assign_remux_slots(queued, std::vector<RemuxSlotSnapshot>(4), true, now),
+  EXPECT_THAT(assign_remux_slots(queued, std::vector<RemuxSlotSnapshot>(4), true, scheduling_time),
               ElementsAre(RemuxAssignment{1, 0}));
 }
 
@@ -57,18 +58,18 @@ TEST(RemuxSchedulerTest, UnsavedSegmentWaitsForItsSlotOnlyUntilTheAffinityTimeou
   const auto make_work = [](Priority priority) {
     return RemuxWork{.key = make_key(5), .priority = priority, .slot = 0};
   };
-  EXPECT_THAT(assign({make_work({Urgency::playback, now})}, slots), IsEmpty());
-  EXPECT_THAT(assign({make_work({Urgency::playback, now - remux_affinity_timeout})}, slots),
+  EXPECT_THAT(assign({make_work({Urgency::playback, scheduling_time})}, slots), IsEmpty());
+  EXPECT_THAT(assign({make_work({Urgency::playback, scheduling_time - remux_affinity_timeout})}, slots),
               ElementsAre(RemuxAssignment{0, 1}));
   EXPECT_THAT(assign({make_work(waiting)}, slots), ElementsAre(RemuxAssignment{0, 1}));
 }
 
 TEST(RemuxSchedulerTest, OwnerKeepsUrgentSegmentsUntilItsPoolIsTheBottleneck) {
-  EXPECT_TRUE(should_remux_at_replica({true, true, 0}, run_ahead, now));
-  EXPECT_FALSE(should_remux_at_replica({true, false, 1}, run_ahead, now));
-  EXPECT_FALSE(should_remux_at_replica({true, true, 1}, waiting, now));
-  EXPECT_TRUE(should_remux_at_replica({true, false, 2}, waiting, now));
-  EXPECT_FALSE(should_remux_at_replica({false, false, 9}, waiting, now));
+  EXPECT_TRUE(should_remux_at_replica({true, true, 0}, run_ahead, scheduling_time));
+  EXPECT_FALSE(should_remux_at_replica({true, false, 1}, run_ahead, scheduling_time));
+  EXPECT_FALSE(should_remux_at_replica({true, true, 1}, waiting, scheduling_time));
+  EXPECT_TRUE(should_remux_at_replica({true, false, 2}, waiting, scheduling_time));
+  EXPECT_FALSE(should_remux_at_replica({false, false, 9}, waiting, scheduling_time));
 }
 
 }  // namespace

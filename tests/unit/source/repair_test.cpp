@@ -11,18 +11,20 @@ namespace fs = std::filesystem;
 using enum SourceState;
 using testing::Pair;
 
-constexpr std::int64_t film_size = 1'200'000;
+constexpr std::int64_t repaired_film_size = 1'200'000;
 
 struct RepairFleet : LibraryFleet {
   using LibraryFleet::LibraryFleet;
 
-  void set_library_capacity(int film_count) { quota_bytes = (film_count * film_size + film_size / 2) * 10 / 7; }
+  void set_library_capacity(int film_count) {
+    quota_bytes = (film_count * repaired_film_size + repaired_film_size / 2) * 10 / 7;
+  }
 
   /// The films' swarms end once they are kept.
   std::vector<FilmId> keep_films(int count) {
     std::vector<FilmId> films;
     while (std::ssize(films) < count) {
-      EXPECT_TRUE(wait_for_state(films.emplace_back(add_film(film_size)), kept));
+      EXPECT_TRUE(wait_for_state(films.emplace_back(add_film(repaired_film_size)), kept));
       torrents.at(films.back()).bytes_per_second = 0;
     }
     return films;
@@ -81,7 +83,7 @@ TEST_F(RepairTest, ReplacedDiskGoesToKeptFilmsBeforeThoseThatDidNotFit) {
   start_host(1);
   const std::vector<FilmId> films = keep_films(4);
   std::vector<FilmId> refused_films(8);
-  std::ranges::generate(refused_films, [this] { return add_film(film_size); });
+  std::ranges::generate(refused_films, [this] { return add_film(repaired_film_size); });
   time.advance(10s);
 
   replace_disk(1, 1min);
@@ -137,7 +139,7 @@ TEST(FullFleetTest, FilmsOfAnySizesAreKeptAgainAfterEachReplacementOfADisk) {
 TEST_F(RepairTest, DownloadResumesSoonAfterAFailedWrite) {
   start_hosts(1);
   get_host(0).disk.is_failing = true;
-  const FilmId film = add_film(film_size);
+  const FilmId film = add_film(repaired_film_size);
   time.advance(4s);
   get_host(0).disk.is_failing = false;
 
@@ -145,7 +147,7 @@ TEST_F(RepairTest, DownloadResumesSoonAfterAFailedWrite) {
 }
 
 TEST_F(RepairTest, KeptFilmWithAStaleReleaseMarkerIsNotEvictedBeforeItsOwnerChecksIt) {
-  quota_bytes = 5 * film_size / 2;
+  quota_bytes = 5 * repaired_film_size / 2;
   start_hosts(2);
   const FilmId film = keep_films(1).front();
   const int holder = rank_hosts(film)[1];
@@ -161,7 +163,7 @@ TEST_F(RepairTest, KeptFilmWithAStaleReleaseMarkerIsNotEvictedBeforeItsOwnerChec
 }
 
 TEST_F(RepairTest, HostThatMissedKeepEvictsNoChunkBeforeTheOwnerChecksTheFilm) {
-  quota_bytes = 5 * film_size / 2;
+  quota_bytes = 5 * repaired_film_size / 2;
   start_hosts(2);
   const FilmId film = keep_films(1).front();
   const int holder = rank_hosts(film)[1];
@@ -176,7 +178,7 @@ TEST_F(RepairTest, HostThatMissedKeepEvictsNoChunkBeforeTheOwnerChecksTheFilm) {
 }
 
 TEST_F(RepairTest, StartingHostEvictsNoReleasedFilmBeforeItsCatalogueIsCurrent) {
-  quota_bytes = 5 * film_size / 2;
+  quota_bytes = 5 * repaired_film_size / 2;
   start_hosts(1);
   const FilmId film = keep_films(1).front();
   save_segments(0, quota_bytes);
@@ -188,7 +190,9 @@ TEST_F(RepairTest, StartingHostEvictsNoReleasedFilmBeforeItsCatalogueIsCurrent) 
   get_system_disk().write_file(directory.parent_path() / "released", {""});
   Host& host = hosts.try_emplace(0, *this, 0).first->second;
   time.advance(1s);
-  const auto reserve_space = [](DiskQuota& quota) -> Task<> { std::ignore = co_await quota.reserve(film_size / 2); };
+  const auto reserve_space = [](DiskQuota& quota) -> Task<> {
+    std::ignore = co_await quota.reserve(repaired_film_size / 2);
+  };
   const Future<> reservation = start_task(host.loop, reserve_space(host.quota));
   time.advance(1s);
 
@@ -200,11 +204,11 @@ TEST_F(RepairTest, StartingHostEvictsNoReleasedFilmBeforeItsCatalogueIsCurrent) 
 }
 
 TEST_F(RepairTest, RestartGivesTheSpaceOfADownloadToNoOtherFilm) {
-  quota_bytes = 5 * film_size / 2;
+  quota_bytes = 5 * repaired_film_size / 2;
   start_hosts(1);
   // A host checks its films in the order of their ids.
-  const auto [refused, admitted] = std::minmax({make_torrent(film_size), make_torrent(film_size)});
-  torrents.at(admitted).bytes_per_second = film_size / 60;
+  const auto [refused, admitted] = std::minmax({make_torrent(repaired_film_size), make_torrent(repaired_film_size)});
+  torrents.at(admitted).bytes_per_second = repaired_film_size / 60;
   add_film(admitted);
   time.advance(5s);
   add_film(refused);
@@ -255,7 +259,7 @@ TEST(LostFilmTest, FilmReturnsWithAnyOneOfItsHolders) {
 
 TEST_F(RepairTest, LostPosterIsFetchedAgainAndMakesTheFilmIncompleteUntilThen) {
   start_hosts(1);
-  const FilmId film = add_film(make_torrent(film_size, {}, true));
+  const FilmId film = add_film(make_torrent(repaired_film_size, {}, true));
   ASSERT_TRUE(wait_for_state(film, kept));
   torrents.at(film).bytes_per_second = 0;
   restart_host(0, [&] { damage_chunk(0, list_chunk_keys(film).back()); });

@@ -9,14 +9,14 @@ using enum SourceState;
 using std::chrono::days;
 using testing::Pair;
 
-constexpr std::int64_t film_size = 2'500'000;
+constexpr std::int64_t retired_film_size = 2'500'000;
 
 struct RetirementTest : testing::Test, LibraryFleet {
   RetirementTest() { options.check_interval = 6h; }
 
   /// The film's swarm ends once it is kept.
   FilmId keep_film() {
-    const FilmId film = add_film(film_size, {1000});
+    const FilmId film = add_film(retired_film_size, {1000});
     EXPECT_TRUE(wait_for_state(film, kept));
     torrents.at(film).bytes_per_second = 0;
     time.advance(2s);
@@ -25,7 +25,7 @@ struct RetirementTest : testing::Test, LibraryFleet {
 
   /// Returns a film whose swarm has died after a part of it, over an hour ago.
   FilmId stall_film() {
-    const FilmId film = make_torrent(4 * film_size);
+    const FilmId film = make_torrent(4 * retired_film_size);
     torrents.at(film).bytes_per_second = 200'000;
     add_film(film);
     EXPECT_TRUE(time.advance_until([&] { return !list_part_holders(film).empty(); }, 1min));
@@ -93,7 +93,7 @@ TEST_F(RetirementTest, TrashWaitsForRoomOrAPurge) {
   start_hosts(1);
   const FilmId film = keep_film();
   remove_film(film);
-  quota_bytes = film_size;
+  quota_bytes = retired_film_size;
   start_hosts(2);
   drain_host(0, true);
   EXPECT_FALSE(wait_for_handover(0));
@@ -174,7 +174,7 @@ TEST_F(RetirementTest, PinnedCopyOfAnUnlistedFilmMoves) {
 TEST_F(RetirementTest, PinnedCopyOfAFilmThatIsNotKeptMoves) {
   options.keep = false;
   start_hosts(2);
-  const FilmId film = add_film(film_size);
+  const FilmId film = add_film(retired_film_size);
   set_keep(film, true);
   ASSERT_TRUE(wait_for_state(film, kept));
   remove_film(film);
@@ -210,9 +210,9 @@ TEST_F(RetirementTest, PartOfAStalledDownloadIsRepairedWithoutSpaceForTheRest) {
 
   EXPECT_THAT(list_part_holders(film), testing::SizeIs(2));
   for (auto& [number, host] : hosts) {
-    EXPECT_LT(host.space.get_reserved_bytes(), 2 * film_size) << number;
+    EXPECT_LT(host.space.get_reserved_bytes(), 2 * retired_film_size) << number;
   }
-  torrents.at(film).bytes_per_second = film_size;
+  torrents.at(film).bytes_per_second = retired_film_size;
   EXPECT_TRUE(wait_for_state(film, kept, 15min));
 }
 
@@ -222,7 +222,7 @@ TEST_F(RetirementTest, StoppedHostLeavesFilmsDegradedAndNoNewFilmIsKeptOnOneDisk
   drain_host(1, false);
   kill_host(1);
 
-  const FilmId added = add_film(film_size);
+  const FilmId added = add_film(retired_film_size);
   EXPECT_FALSE(wait_for_state(added, kept, 15min));
   EXPECT_EQ(get_state(film), degraded);
 

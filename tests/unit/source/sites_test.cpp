@@ -8,13 +8,13 @@ namespace {
 constexpr int host_count = 12;
 constexpr int film_count = 12;
 /// Each film has one chunk.
-constexpr std::int64_t film_size = 100'000;
+constexpr std::int64_t site_film_size = 100'000;
 
 struct SiteLibraryTest : testing::Test, LibraryFleet {
   void keep_films() {
     start_hosts(host_count);
     while (films.size() < film_count) {
-      ASSERT_TRUE(wait_for_state(films.emplace_back(add_film(film_size)), SourceState::kept));
+      ASSERT_TRUE(wait_for_state(films.emplace_back(add_film(site_film_size)), SourceState::kept));
       torrents.at(films.back()).bytes_per_second = 0;
     }
   }
@@ -120,7 +120,7 @@ TEST_F(SiteLibraryTest, ALostSiteLeavesEveryFilmReadableAndNeitherItNorItsReturn
     EXPECT_TRUE(read_film(0, film));
     EXPECT_THAT(fetch_status(film)->reason, testing::HasSubstr("a site is silent"));
   }
-  const FilmId new_film = films.emplace_back(add_film(film_size));
+  const FilmId new_film = films.emplace_back(add_film(site_film_size));
   ASSERT_TRUE(wait_for_state(new_film, SourceState::degraded));
   time.advance(1min);
   EXPECT_EQ(take_write_count(), 2);
@@ -207,10 +207,10 @@ TEST_F(SiteLibraryTest, OnlyTheCopiesOfAForgottenHostOfASilentSiteAreReplaced) {
 
 TEST_F(SiteLibraryTest, LabellingANearlyFullFleetSpreadsEveryFilm) {
   // Each library has room for 7.5 films, and gets 6 on average.
-  quota_bytes = film_size * 75 / 7;
+  quota_bytes = site_film_size * 75 / 7;
   start_hosts(4);
   while (films.size() < film_count) {
-    ASSERT_TRUE(wait_for_state(films.emplace_back(add_film(film_size)), SourceState::kept));
+    ASSERT_TRUE(wait_for_state(films.emplace_back(add_film(site_film_size)), SourceState::kept));
   }
   site_count = 2;
   for (int number = 0; number < 4; ++number) {

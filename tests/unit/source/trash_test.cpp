@@ -12,16 +12,18 @@ using enum SourceState;
 using std::chrono::days;
 using testing::Pair;
 
-constexpr std::int64_t film_size = 1'200'000;
+constexpr std::int64_t trashed_film_size = 1'200'000;
 
 struct TrashTest : testing::Test, LibraryFleet {
   TrashTest() { options.check_interval = 6h; }
 
-  void set_library_capacity(int film_count) { quota_bytes = (film_count * film_size + film_size / 2) * 10 / 7; }
+  void set_library_capacity(int film_count) {
+    quota_bytes = (film_count * trashed_film_size + trashed_film_size / 2) * 10 / 7;
+  }
 
   /// The film's swarm ends once it is kept.
   FilmId keep_film() {
-    const FilmId film = add_film(film_size, {1000});
+    const FilmId film = add_film(trashed_film_size, {1000});
     EXPECT_TRUE(wait_for_state(film, kept));
     torrents.at(film).bytes_per_second = 0;
     time.advance(2s);
@@ -49,7 +51,7 @@ TEST_F(TrashTest, RemovedAndReleasedFilmsStayForTheRetentionPeriodOfRunningTime)
   restart_host(0, [this] { time.advance(days(30)); });
 
   time.advance(days(4) - 2min);
-  save_segments(0, 10 * film_size);
+  save_segments(0, 10 * trashed_film_size);
   EXPECT_THAT(count_copies(removed), Pair(1, 1));
   EXPECT_TRUE(read_film(0, released));
   time.advance(4min);
@@ -128,13 +130,13 @@ TEST_F(TrashTest, OldestTrashGivesWayToANewFilmOnlyWhenItsBytesArrive) {
     remove_film(films.at(index));
     time.advance(1min);
   }
-  const FilmId added = make_torrent(film_size);
+  const FilmId added = make_torrent(trashed_film_size);
   torrents.at(added).bytes_per_second = 0;
   add_film(added);
   time.advance(1min);
   EXPECT_THAT(count_copies(films[1]), Pair(1, 1));
 
-  torrents.at(added).bytes_per_second = film_size;
+  torrents.at(added).bytes_per_second = trashed_film_size;
   EXPECT_TRUE(wait_for_state(added, kept));
   EXPECT_THAT(count_copies(films[1]), Pair(0, 0));
   EXPECT_THAT(count_copies(films[0]), Pair(1, 1));
@@ -148,7 +150,7 @@ TEST_F(TrashTest, TrashGivesWayOnlyAfterItsHolderHasRefreshedTheEntry) {
   remove_film(removed);
   catalogue.is_unavailable = catalogue.has_stale_peer = true;
 
-  const FilmId added = add_film(film_size);
+  const FilmId added = add_film(trashed_film_size);
   time.advance(5min);
   EXPECT_THAT(count_copies(removed), Pair(1, 1));
   EXPECT_THAT(count_copies(added), Pair(0, 0));
@@ -202,7 +204,7 @@ TEST_F(TrashTest, OldestTrashGivesWayToALoweredQuotaButNotToAnotherProgram) {
   remove_film(films[1]);
   time.advance(1s);
   restart_host(0);
-  get_host(0).file_system_bytes = film_size;
+  get_host(0).file_system_bytes = trashed_film_size;
   time.advance(1min);
   EXPECT_THAT(count_copies(films[0]), Pair(1, 1));
 
@@ -264,7 +266,7 @@ TEST_F(TrashTest, PinnedCopyThatAnotherFleetHasRemovedIsNeitherReclaimedNorExpir
   const FilmId removed = keep_film();
   remove_film(removed, PinStatus::withdrawn_elsewhere);
 
-  const FilmId added = add_film(film_size);
+  const FilmId added = add_film(trashed_film_size);
   time.advance(days(8));
   EXPECT_EQ(get_state(added), not_kept);
   EXPECT_THAT(count_copies(removed), Pair(1, 1));
@@ -278,13 +280,13 @@ TEST_F(TrashTest, UndeletionTakesBackTheSpaceThatANewFilmHasReserved) {
   start_hosts(1);
   const FilmId removed = keep_film();
   remove_film(removed);
-  const FilmId added = make_torrent(film_size);
+  const FilmId added = make_torrent(trashed_film_size);
   torrents.at(added).bytes_per_second = 0;
   add_film(added);
   time.advance(10s);
 
   undelete_film(removed);
-  torrents.at(added).bytes_per_second = film_size;
+  torrents.at(added).bytes_per_second = trashed_film_size;
 
   EXPECT_TRUE(wait_for_state(added, not_kept));
   EXPECT_EQ(get_state(removed), kept);
@@ -295,7 +297,7 @@ TEST_F(TrashTest, ProjectedSizeOmitsTheTrashThatAReservationReplaces) {
   set_library_capacity(1);
   start_hosts(1);
   remove_film(keep_film());
-  const FilmId added = make_torrent(film_size);
+  const FilmId added = make_torrent(trashed_film_size);
   torrents.at(added).bytes_per_second = 0;
   add_film(added);
   time.advance(10s);
@@ -303,7 +305,7 @@ TEST_F(TrashTest, ProjectedSizeOmitsTheTrashThatAReservationReplaces) {
   const LibrarySpace& space = get_host(0).space;
   ASSERT_TRUE(space.is_reserved(get_copy_key(added)));
   EXPECT_THAT(space.get_projected_bytes(),
-              testing::AllOf(testing::Ge(film_size), testing::Le(space.get_limit_bytes())));
+              testing::AllOf(testing::Ge(trashed_film_size), testing::Le(space.get_limit_bytes())));
 }
 
 TEST_F(TrashTest, CopyCountsAsKeptOnlyOnceItsHolderHasSyncedThePin) {
@@ -381,7 +383,7 @@ TEST_F(TrashTest, TrashDoesNotExpireUntilTheHostKnowsThatItsDiskHasNotBeenMoved)
 }
 
 TEST_F(TrashTest, CopyOfAnEarlierReleaseGetsItsSourceIdAndItsManifest) {
-  const FilmId film = make_torrent(film_size, {1000});
+  const FilmId film = make_torrent(trashed_film_size, {1000});
   torrents.at(film).bytes_per_second = 0;
   fs::create_directories(get_data_directory(0));
   for (SegmentKey key : list_chunk_keys(film)) {

@@ -16,7 +16,7 @@ namespace fs = std::filesystem;
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr std::int64_t file_size = 1024;
+constexpr std::int64_t segment_file_size = 1024;
 
 Task<> save_test_segment(SegmentStore& store, const SegmentKey& key) {
   return store.save_segment(key, attach_checksum(key, make_test_bytes(key)), SegmentStore::Origin::encoded);
@@ -26,7 +26,7 @@ Task<> save_test_segment(SegmentStore& store, const SegmentKey& key) {
 struct StoreProcess {
   explicit StoreProcess(const TemporaryDirectory& directory, std::int64_t quota_bytes = 0,
                         Disk& disk = get_system_disk())
-      : storage(loop, directory.get_path(), {.quota_bytes = quota_bytes, .block_size = file_size}, disk) {}
+      : storage(loop, directory.get_path(), {.quota_bytes = quota_bytes, .block_size = segment_file_size}, disk) {}
   ~StoreProcess() { loop.shut_down(); }
 
   void save_segment(const SegmentKey& key) { time.run_task(loop, save_test_segment(store, key)); }
@@ -87,14 +87,14 @@ TEST_F(SegmentStoreTest, ServesSavedAndPresavedSegmentsAfterRestart) {
   EXPECT_EQ(process.read_segment(make_test_key(7)), make_test_bytes(make_test_key(7)));
   EXPECT_EQ(process.read_segment(make_test_key(1)), std::nullopt);
   EXPECT_THAT(process.list_indexes(), ElementsAre(-1, 0, 7));
-  EXPECT_EQ(process.store.get_table().get_segment_bytes(), 3 * file_size);
+  EXPECT_EQ(process.store.get_table().get_segment_bytes(), 3 * segment_file_size);
 }
 
 TEST_F(SegmentStoreTest, DetectsAFlippedByteInTheMagicSizeChecksumAndContent) {
   StoreProcess process(directory);
   std::size_t damage_count = 0;
   const Subscription subscription = process.store.subscribe([&](const SegmentKey&) { ++damage_count; });
-  const std::vector<std::size_t> offsets{0, 8, 16, 24, file_size - 1};
+  const std::vector<std::size_t> offsets{0, 8, 16, 24, segment_file_size - 1};
   for (const std::size_t offset : offsets) {
     process.save_segment(key);
     flip_file_byte(files.get_path(key), offset);
@@ -125,7 +125,7 @@ TEST_F(SegmentStoreTest, SavingAgainReplacesUndetectedDamage) {
   flip_file_byte(files.get_path(key), 500);
   process.save_segment(key);
   EXPECT_EQ(process.read_segment(key), make_test_bytes(key));
-  EXPECT_EQ(process.store.get_table().get_segment_bytes(), file_size);
+  EXPECT_EQ(process.store.get_table().get_segment_bytes(), segment_file_size);
 }
 
 TEST_F(SegmentStoreTest, DamageAfterAReadDoesNotChangeTheReturnedBytes) {
@@ -151,27 +151,27 @@ TEST_F(SegmentStoreTest, RemovesOnlyTheNamedFilm) {
   EXPECT_THAT(process.list_indexes(), IsEmpty());
   SegmentFiles::ListingErrors errors;
   EXPECT_THAT(files.list_films(errors), ElementsAre(other_key.track.film));
-  EXPECT_EQ(process.store.get_table().get_segment_bytes(), file_size);
+  EXPECT_EQ(process.store.get_table().get_segment_bytes(), segment_file_size);
 }
 
 TEST_F(SegmentStoreTest, EvictsTheLeastRecentlyUsedUnprotectedSegment) {
-  StoreProcess process(directory, 5 * file_size);
+  StoreProcess process(directory, 5 * segment_file_size);
   process.save_segments({-1, 0, 1, 2, 3});
   const Subscription protection = process.store.protect_range(key.track, make_segment_range(0, 1));
   process.read_segment(make_test_key(1));
   process.save_segments({4});
   EXPECT_THAT(process.list_indexes(), ElementsAre(-1, 0, 1, 3, 4));
-  EXPECT_EQ(files.verify_segments().size_bytes, 5 * file_size);
+  EXPECT_EQ(files.verify_segments().size_bytes, 5 * segment_file_size);
 }
 
 TEST_F(SegmentStoreTest, SegmentThatIsEncodedAgainCountsAsUsed) {
-  StoreProcess process(directory, 2 * file_size);
+  StoreProcess process(directory, 2 * segment_file_size);
   process.save_segments({0, 1, 0, 2});
   EXPECT_THAT(process.list_indexes(), ElementsAre(0, 2));
 }
 
 TEST_F(SegmentStoreTest, RefusesWhileEverythingIsProtected) {
-  StoreProcess process(directory, 2 * file_size);
+  StoreProcess process(directory, 2 * segment_file_size);
   process.save_segments({0, 1});
   Subscription protection = process.store.protect_range(key.track, make_segment_range(0, 2));
   EXPECT_THAT([&] { process.save_segments({2}); }, throws_error(ErrorCode::disk_full));
@@ -181,7 +181,7 @@ TEST_F(SegmentStoreTest, RefusesWhileEverythingIsProtected) {
 }
 
 TEST_F(SegmentStoreTest, ConcurrentSavesStayWithinTheQuota) {
-  StoreProcess process(directory, 10 * file_size);
+  StoreProcess process(directory, 10 * segment_file_size);
   std::vector<Future<>> saves;
   saves.reserve(60);
   for (std::int64_t index = 0; index < 60; ++index) {
@@ -191,22 +191,22 @@ TEST_F(SegmentStoreTest, ConcurrentSavesStayWithinTheQuota) {
   for (const Future<>& save : saves) {
     EXPECT_NO_THROW(save.get_result());
   }
-  EXPECT_EQ(files.verify_segments().size_bytes, 10 * file_size);
-  EXPECT_EQ(process.store.get_table().get_segment_bytes(), 10 * file_size);
+  EXPECT_EQ(files.verify_segments().size_bytes, 10 * segment_file_size);
+  EXPECT_EQ(process.store.get_table().get_segment_bytes(), 10 * segment_file_size);
 }
 
 TEST_F(SegmentStoreTest, EvictsSourcePiecesDownToTheirShareBeforeEncodedSegments) {
-  StoreProcess process(directory, 5 * file_size);
+  StoreProcess process(directory, 5 * segment_file_size);
   SourcePieces pieces;
-  pieces.used_bytes = 3 * file_size;
+  pieces.used_bytes = 3 * segment_file_size;
   const Subscription registration = process.storage.get_quota().add_consumer({Content::source_pieces}, pieces);
   process.save_segments({0, 1, 2, 3, 4});
-  EXPECT_EQ(pieces.used_bytes, file_size);
+  EXPECT_EQ(pieces.used_bytes, segment_file_size);
   EXPECT_THAT(process.list_indexes(), ElementsAre(1, 2, 3, 4));
 }
 
 TEST_F(SegmentStoreTest, EvictsRemuxedThenEncodedThenPreparedSegments) {
-  StoreProcess process(directory, 40 * file_size);
+  StoreProcess process(directory, 40 * segment_file_size);
   const SegmentTable& table = process.store.get_table();
   const auto save_track = [&](const TrackKey& track, std::int64_t begin, std::int64_t end) {
     for (SegmentKey saved{track, SegmentIndex(begin)}; saved.index.value < end; ++saved.index) {
@@ -237,7 +237,7 @@ TEST_F(SegmentStoreTest, EvictsRemuxedThenEncodedThenPreparedSegments) {
 }
 
 TEST_F(SegmentStoreTest, IndexesOfALargeCatalogueLeaveHalfOfTheCacheToSegments) {
-  StoreProcess process(directory, 10 * file_size);
+  StoreProcess process(directory, 10 * segment_file_size);
   process.save_segments({-1, 9});
   for (int film = 0; film < 30; ++film) {
     const SegmentKey index_key = make_media_index_key(FilmId(std::to_string(film)), key.track.profile);
@@ -273,7 +273,7 @@ TEST_F(SegmentStoreTest, ScrubRemovesDamagedAndMissingFilesAtItsRate) {
   }
   std::vector<SegmentKey> damaged;
   const Subscription subscription = process.store.subscribe([&](const SegmentKey& lost) { damaged.push_back(lost); });
-  fs::resize_file(files.get_path(make_test_key(20)), file_size - 1);
+  fs::resize_file(files.get_path(make_test_key(20)), segment_file_size - 1);
   fs::remove(files.get_path(make_test_key(39)));
   process.loop.spawn(process.store.scrub_files(4 << 10, 1h));
 
@@ -304,15 +304,15 @@ TEST_F(SegmentStoreTest, FileWithAnotherHeaderIsOfALaterVersionAndItsErrorHasNoP
   StoreProcess process(directory);
   process.save_segment(key);
   set_file_version(files.get_path(key), 3);
-  fs::resize_file(files.get_path(key), file_size + 8);
+  fs::resize_file(files.get_path(key), segment_file_size + 8);
 
   EXPECT_THAT([&] { process.save_segment(key); },
               testing::ThrowsMessage<Error>(testing::StartsWith("720p/0.seg has format version 3")));
-  EXPECT_EQ(fs::file_size(files.get_path(key)), file_size + 8);
+  EXPECT_EQ(fs::file_size(files.get_path(key)), segment_file_size + 8);
 }
 
 TEST_F(SegmentStoreTest, FileOfALaterVersionIsNeitherReadNorReplacedNorEvicted) {
-  StoreProcess process(directory, 2 * file_size);
+  StoreProcess process(directory, 2 * segment_file_size);
   process.save_segments({0, 1});
   const SegmentKey unread_key = make_test_key(1);
   set_file_version(files.get_path(key), 2);
@@ -342,7 +342,7 @@ struct SmallDisk : UnsyncedDisk {
     return available_bytes;
   }
 
-  std::int64_t size = 40 * file_size;
+  std::int64_t size = 40 * segment_file_size;
 };
 
 TEST_F(SegmentStoreTest, QuotaFollowsTheFileSystemAndLeavesAReserve) {
@@ -357,13 +357,13 @@ TEST_F(SegmentStoreTest, QuotaFollowsTheFileSystemAndLeavesAReserve) {
   save_range(0, 50);
   EXPECT_EQ(process.list_indexes().size(), 38);
 
-  disk.size = 20 * file_size;
+  disk.size = 20 * segment_file_size;
   save_range(50, 51);
   EXPECT_EQ(process.list_indexes().size(), 19);
 
   const Subscription protection = process.store.protect_range(key.track, make_segment_range(0, 99));
   EXPECT_THAT([&] { save_range(51, 52); }, testing::ThrowsMessage<Error>(testing::HasSubstr("file system")));
-  disk.size = 80 * file_size;
+  disk.size = 80 * segment_file_size;
   save_range(51, 61);
   EXPECT_EQ(process.list_indexes().size(), 29);
 }
@@ -498,7 +498,7 @@ struct ImmutableDisk : UnsyncedDisk {
 
 TEST_F(SegmentStoreTest, SegmentWhoseEvictionFailsStaysListed) {
   ImmutableDisk disk;
-  StoreProcess process(directory, 2 * file_size, disk);
+  StoreProcess process(directory, 2 * segment_file_size, disk);
   process.save_segments({0, 1});
   set_log_level("off");
   EXPECT_THAT([&] { process.save_segments({2}); }, throws_error(ErrorCode::disk_full));
@@ -532,9 +532,9 @@ TEST_F(SegmentStoreTest, RemovalOfAFilmIsRepeatedAfterAShortageOfDescriptors) {
 
 TEST_F(SegmentStoreTest, SmallerQuotaEvictsWithoutAWrite) {
   StoreProcess(directory).save_segments({0, 1, 2, 3});
-  StoreProcess process(directory, 2 * file_size);
+  StoreProcess process(directory, 2 * segment_file_size);
   process.time.advance(15s);
-  EXPECT_EQ(files.verify_segments().size_bytes, 2 * file_size);
+  EXPECT_EQ(files.verify_segments().size_bytes, 2 * segment_file_size);
 }
 
 TEST_F(SegmentStoreTest, PauseOfTheProcessIsNoHangButASlowOperationFailsLaterWrites) {
@@ -578,7 +578,7 @@ TEST_F(SegmentStoreTest, ReadsProceedWhileEveryWriteIsStalledInFsync) {
 struct ShrinkingDisk : UnsyncedDisk {
   std::int64_t get_available_bytes(const fs::path& /*directory*/) override { return available_bytes; }
 
-  std::int64_t available_bytes = 100 * file_size;
+  std::int64_t available_bytes = 100 * segment_file_size;
 };
 
 TEST_F(SegmentStoreTest, ReportsOnceThatSpaceHasReturnedAfterAnEviction) {
@@ -591,7 +591,7 @@ TEST_F(SegmentStoreTest, ReportsOnceThatSpaceHasReturnedAfterAnEviction) {
   process.time.advance(15s);
   EXPECT_EQ(report_count, 0);
 
-  disk.available_bytes = 100 * file_size;
+  disk.available_bytes = 100 * segment_file_size;
   process.time.advance(1min);
   EXPECT_EQ(report_count, 1);
 }

@@ -14,7 +14,7 @@ namespace {
 
 using Pack = lt::settings_pack;
 
-constexpr ByteRange whole_film{0, 1'000'003};
+constexpr ByteRange connectivity_film_range{0, 1'000'003};
 
 std::string format_address(const lt::udp::socket& socket) {
   return fmt::format("{}:{}", socket.local_endpoint().address().to_string(), socket.local_endpoint().port());
@@ -31,7 +31,7 @@ class ConnectivityTest : public testing::Test {
   /// Returns whether the film arrives. The host stays in the swarm.
   bool fetch_film(const std::string& magnet) {
     source = host.emplace(data.get_path(), options).open_source({.magnet = magnet});
-    return host->read_range(*source, whole_film) == film;
+    return host->read_range(*source, connectivity_film_range) == film;
   }
 
   bool fetch_film_from_incoming_peer(const LibtorrentPeer& seeder) {
@@ -40,7 +40,7 @@ class ConnectivityTest : public testing::Test {
     source = host.emplace(data.get_path(), options).open_source({torrent.get_metainfo()});
     host->wait_for_metadata(*source);
     seeder.get_torrent().connect_peer({lt::address_v4::loopback(), port});
-    return host->read_range(*source, whole_film) == film;
+    return host->read_range(*source, connectivity_film_range) == film;
   }
 
   /// Has a client without the film connect to a host that is the only peer with it.
@@ -53,7 +53,7 @@ class ConnectivityTest : public testing::Test {
     return leecher;
   }
 
-  const std::string film = generate_content(whole_film.end);
+  const std::string film = generate_content(connectivity_film_range.end);
   const TestTorrent torrent{{{"film.mkv", film}}, "v1", 64 << 10};
   const TemporaryDirectory data;
   const TemporaryDirectory leecher_directory;
@@ -117,7 +117,7 @@ TEST_F(ConnectivityTest, RemembersThePeersOfASwarmThatItLeft) {
   host.emplace(data.get_path(), options);
   host->wait_for_metadata(*host->open_source({.magnet = seeder.get_magnet()}));
 
-  EXPECT_TRUE(host->read_range(*host->open_source({torrent.get_metainfo()}), whole_film) == film);
+  EXPECT_TRUE(host->read_range(*host->open_source({torrent.get_metainfo()}), connectivity_film_range) == film);
 }
 
 TEST_F(ConnectivityTest, FetchesFromAPeerThatConnectsToTheHost) {
@@ -148,7 +148,7 @@ TEST_F(ConnectivityTest, ConnectsAgainToAPeerThatClosedTheConnection) {
   host->wait_until([&] { return seeder.get_torrent().status().num_peers == 0; });
   seeder.get_torrent().resume();
 
-  EXPECT_TRUE(host->read_range(*source, whole_film) == film);
+  EXPECT_TRUE(host->read_range(*source, connectivity_film_range) == film);
 }
 
 TEST_F(ConnectivityTest, TakesAFreePortIfTheConfiguredOneIsInUse) {
@@ -167,7 +167,7 @@ TEST_F(ConnectivityTest, SendsNothingToARefusedNodeThatTheDhtNames) {
   host.emplace(data.get_path(), options);
   host->get_swarm().set_fleet_addresses({format_address(refused_node)});
   source = host->open_source({torrent.get_metainfo()});
-  source->set_demands({{whole_film, Urgency::waiting}}, 400'000);
+  source->set_demands({{connectivity_film_range, Urgency::waiting}}, 400'000);
   host->wait_until([&] { return node.available() > 0; });
   std::string query(1500, 0);
   lt::udp::endpoint sender;
@@ -194,7 +194,7 @@ TEST_F(ConnectivityTest, APrivateTorrentDoesNotUseTheDht) {
   metainfo["info"]["private"] = 1;
 
   source = host.emplace(data.get_path(), options).open_source({Bytes(bencode(metainfo))});
-  source->set_demands({{whole_film, Urgency::waiting}}, 400'000);
+  source->set_demands({{connectivity_film_range, Urgency::waiting}}, 400'000);
 
   host->wait_until([&] { return source->get_status().state == SwarmState::no_peers; });
   EXPECT_EQ(node.available(), 0);

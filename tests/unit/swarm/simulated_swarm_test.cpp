@@ -8,7 +8,7 @@
 namespace playhead {
 namespace {
 
-constexpr std::int64_t piece_size = 1 << 20;
+constexpr std::int64_t simulated_piece_size = 1 << 20;
 
 /// One host and a swarm that it finds through an HTTP tracker.
 class SimulatedSwarmTest : public testing::TestWithParam<sim::TorrentVersion> {
@@ -25,7 +25,7 @@ class SimulatedSwarmTest : public testing::TestWithParam<sim::TorrentVersion> {
   }
 
   const sim::FilmSpec spec{.content = {.duration_s = 60, .size_bytes = 24'000'000},
-                           .torrent = {GetParam(), piece_size}};
+                           .torrent = {GetParam(), simulated_piece_size}};
   const std::shared_ptr<sim::SyntheticFilm> film = std::make_shared<sim::SyntheticFilm>(spec.content);
   sim::SwarmNetwork network;
   const TemporaryDirectory data;
@@ -96,7 +96,7 @@ TEST_P(HashTreeSwarmTest, VerifiesABlockBeforeItsPieceHasArrived) {
   const ByteRange range{5'000'000, 5'020'000};
 
   EXPECT_TRUE(host.read_range(*source, range) == read_film(range));
-  EXPECT_LT(network.get_counters(0).sent_bytes, piece_size);
+  EXPECT_LT(network.get_counters(0).sent_bytes, simulated_piece_size);
 }
 
 TEST_P(HashTreeSwarmTest, ReportsADeadSwarmAndRecovers) {

@@ -22,7 +22,7 @@ constexpr std::int64_t typical_channel_bits_per_second = 80'000;
 /// ISO/IEC 14496-3, 4.5.3.1, at 48 kHz.
 constexpr std::int64_t maximum_channel_bits_per_second = 288'000;
 /// The timestamps of a dub that was stretched from 25 to 24 frames per second leave the frame grid within this time.
-constexpr double probe_duration_s = 0.05;
+constexpr double first_packets_duration_s = 0.05;
 constexpr std::int64_t filling_channel_bits_per_second = 96'000;
 
 struct Alternate {
@@ -92,11 +92,11 @@ struct FormatSample {
 
 FormatSample read_format_sample(const TrackProbe& probe, const Rendition& track, const SourceLayout& layout) {
   const double begin_s = std::max(probe.first_time_s, layout.start_s);
-  FormatSample sample{probe.read_first_packets({begin_s, begin_s + probe_duration_s})};
+  FormatSample sample{probe.read_first_packets({begin_s, begin_s + first_packets_duration_s})};
   const std::map<std::string, double>& format_times_s = layout.corrections.audio_format_times_s;
   if (const auto found = format_times_s.find(track.id.value); found != format_times_s.end()) {
     const double time_s = layout.start_s + found->second;
-    sample.widest_packets = probe.read_packets({time_s, time_s + probe_duration_s});
+    sample.widest_packets = probe.read_packets({time_s, time_s + first_packets_duration_s});
   }
   return sample;
 }

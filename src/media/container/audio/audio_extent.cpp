@@ -8,10 +8,10 @@ namespace {
 /// A packet further than this from the time of the video beside it is not interleaved.
 constexpr double maximum_interleaved_skew_s = 8;
 /// A probe looks for the stream among the packets of this duration.
-constexpr double probe_duration_s = 3;
+constexpr double extent_probe_duration_s = 3;
 /// The number of probes for a stream that is at neither end of the file.
 constexpr int grid_probe_count = 16;
-constexpr std::int64_t scan_window_size = 4 << 20;
+constexpr std::int64_t extent_window_size = 4 << 20;
 constexpr double maximum_packet_duration_s = 10;
 
 const AudioExtent empty_extent{{}, {}, 0};
@@ -77,7 +77,7 @@ class BoundarySearch {
   std::optional<Boundary> find_boundary_from(std::int64_t inner_offset, Side side) {
     const std::int64_t edge_offset = side == Side::first ? 0 : get_file_size();
     std::int64_t outer_offset = edge_offset;
-    while (std::abs(outer_offset - inner_offset) > scan_window_size / 2) {
+    while (std::abs(outer_offset - inner_offset) > extent_window_size / 2) {
       const std::int64_t middle = std::midpoint(inner_offset, outer_offset);
       (probe_offset(middle) ? inner_offset : outer_offset) = middle;
     }
@@ -87,7 +87,7 @@ class BoundarySearch {
 
   /// Returns the offset of the last packet of the stream that lies well before `end_offset`.
   std::optional<std::int64_t> find_last_offset_before(std::int64_t end_offset) {
-    const auto boundary = scan_inwards(end_offset - scan_window_size / 2, Side::last);
+    const auto boundary = scan_inwards(end_offset - extent_window_size / 2, Side::last);
     return boundary ? std::optional(boundary->point.offset) : std::nullopt;
   }
 
@@ -98,22 +98,22 @@ class BoundarySearch {
     demuxer_.get_source().trim();
     const auto is_complete = [this](const PacketSample& sample) {
       return sample.records.back().stream_index == stream_index_ ||
-             sample.records.back().time_s > sample.records.front().time_s + probe_duration_s;
+             sample.records.back().time_s > sample.records.front().time_s + extent_probe_duration_s;
     };
     return read_sample_at(demuxer_, offset, is_complete).has_stream(stream_index_);
   }
 
   std::optional<Boundary> scan_inwards(std::int64_t outer_offset, Side side) {
-    const std::int64_t step = side == Side::first ? scan_window_size : -scan_window_size;
+    const std::int64_t step = side == Side::first ? extent_window_size : -extent_window_size;
     for (std::int64_t offset = outer_offset + std::min(step, 0L);
-         offset > -scan_window_size && offset < get_file_size(); offset += step) {
+         offset > -extent_window_size && offset < get_file_size(); offset += step) {
       BlockCache& source = demuxer_.get_source();
       source.trim();
-      source.prefetch_range(offset, scan_window_size);
+      source.prefetch_range(offset, extent_window_size);
       // A sample begins at the next cluster or fragment, so it must reach the one at which the following sample begins.
-      const std::int64_t end_offset = demuxer_.seek_to_offset(offset + scan_window_size);
+      const std::int64_t end_offset = demuxer_.seek_to_offset(offset + extent_window_size);
       const PacketSample sample = read_sample_at(demuxer_, std::max(offset, 0L), [=](const PacketSample& partial) {
-        return partial.records.back().offset > end_offset + scan_window_size / 4;
+        return partial.records.back().offset > end_offset + extent_window_size / 4;
       });
       if (const auto boundary = find_boundary(sample, stream_index_, demuxer_.get_video_stream().index, side)) {
         return boundary;

@@ -16,7 +16,7 @@ namespace playhead {
 namespace {
 
 constexpr double seek_point_interval_s = 2;
-constexpr int sampled_frame_count = 32;
+constexpr int sampled_audio_frame_count = 32;
 /// At a constant bit rate, frames differ by this much padding.
 constexpr int maximum_padding_size = 2;
 /// A demuxer's seek can end after its target, by the duration of an Ogg page or a Matroska lace.
@@ -81,9 +81,10 @@ std::vector<ByteRange> sample_frames(FormatInput& input, const AVStream& stream,
   input.get_source().trim();
   input.seek_frame(-1, offset, AVSEEK_FLAG_BYTE);
   std::vector<ByteRange> frames;
-  for (int count = 0; count < sampled_frame_count; ++count) {
+  for (int count = 0; count < sampled_audio_frame_count; ++count) {
     // A parser needs a few frames to find their boundaries.
-    if (const Packet packet = read_stream_packet(input, stream.index); packet && count >= sampled_frame_count / 4) {
+    if (const Packet packet = read_stream_packet(input, stream.index);
+        packet && count >= sampled_audio_frame_count / 4) {
       frames.push_back({packet->pos, packet->pos + packet->size});
     }
   }
@@ -103,7 +104,7 @@ bool has_frame_size(FormatInput& input, const AVStream& stream, ByteRange range,
                     std::int64_t probe_count) {
   const auto is_regular = [&](ByteRange frame) { return is_regular_frame(frame, range.begin, frame_size); };
   // The last frame includes the tags that follow it.
-  const std::int64_t size = range.size() - std::llround((sampled_frame_count + 4) * frame_size);
+  const std::int64_t size = range.size() - std::llround((sampled_audio_frame_count + 4) * frame_size);
   for (std::int64_t index = 1; index <= probe_count && size > 0; ++index) {
     if (!std::ranges::all_of(sample_frames(input, stream, range.begin + size * index / probe_count), is_regular)) {
       return false;
@@ -190,7 +191,7 @@ double index_elementary_stream(FormatInput& input, const AVStream& stream, const
     const std::int64_t probe_count =
         size > maximum_verified_size
             ? sparse_probe_count
-            : std::min(range.size() / first.size / (sampled_frame_count / 2), dense_rate_probe_count);
+            : std::min(range.size() / first.size / (sampled_audio_frame_count / 2), dense_rate_probe_count);
     if (!has_rate_change && has_frame_size(input, stream, range, layout.frame_size, probe_count)) {
       return duration_s;
     }

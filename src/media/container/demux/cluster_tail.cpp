@@ -9,7 +9,7 @@ namespace {
 /// The rounding errors of the timestamps in a lace add up.
 constexpr double timestamp_tolerance_s = 0.004;
 /// Where files have been joined, the audio or the video has a gap of up to a few frames.
-constexpr double maximum_gap_s = 0.1;
+constexpr double maximum_tail_gap_s = 0.1;
 /// A short cluster or the leading frames of an open GOP may follow the tail.
 constexpr double maximum_distance_s = 0.8;
 /// Covers the AAC encoder's leading frames, and video that is stored ahead of its time.
@@ -75,7 +75,7 @@ std::vector<Packet> read_blocks(Demuxer& demuxer, const SourceLayout& layout, co
   const double before_end_s = end_s - *video_time_s - to_source_time_s(shift, stream);
   const double frame_duration_s = 1 / layout.frames_per_second;
   const bool is_on_grid = std::abs(std::remainder(before_end_s, frame_duration_s)) <= timestamp_tolerance_s;
-  if (std::abs(before_end_s - frame_duration_s) > maximum_gap_s &&
+  if (std::abs(before_end_s - frame_duration_s) > maximum_tail_gap_s &&
       (!is_on_grid || before_end_s <= 0 || before_end_s > maximum_distance_s)) {
     return {};
   }

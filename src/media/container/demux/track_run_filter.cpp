@@ -8,13 +8,13 @@ namespace {
 using namespace std::string_view_literals;
 
 /// The box's type, version and flags, which the sample count follows.
-constexpr std::size_t header_size = 8;
+constexpr std::size_t box_header_size = 8;
 constexpr std::uint32_t per_sample_field_flags = 0xF00;
 /// 87 s of PCM at 48 kHz, which libavformat indexes in about a second.
 constexpr std::int64_t max_run_sample_count = 1 << 22;
 
 bool is_header_of_default_samples(std::string_view bytes) {
-  return bytes.size() >= header_size && bytes.starts_with("trun") &&
+  return bytes.size() >= box_header_size && bytes.starts_with("trun") &&
          (get_box_field(bytes, 1) & per_sample_field_flags) == 0;
 }
 
@@ -28,12 +28,12 @@ std::string_view TrackRunFilter::filter_bytes(std::int64_t offset, std::string_v
   const std::size_t tail_size = window.size();
   window += bytes;
   for (std::size_t index = window.find("trun"); index != std::string::npos; index = window.find("trun", index + 1)) {
-    if (index + header_size > tail_size && is_header_of_default_samples(std::string_view(window).substr(index))) {
-      window.resize(index + header_size);
+    if (index + box_header_size > tail_size && is_header_of_default_samples(std::string_view(window).substr(index))) {
+      window.resize(index + box_header_size);
     }
   }
   bytes = bytes.substr(0, window.size() - tail_size);
-  tail_ = window.substr(window.size() - std::min(window.size(), header_size));
+  tail_ = window.substr(window.size() - std::min(window.size(), box_header_size));
   tail_end_ = offset + std::ssize(bytes);
   return bytes;
 }

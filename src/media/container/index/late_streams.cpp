@@ -8,7 +8,7 @@ namespace {
 
 /// At a DVD's bit rate, a sample lasts about as long as a line of dialogue.
 constexpr std::int64_t sample_size = 2 << 20;
-constexpr std::int64_t sample_count = 16;
+constexpr std::int64_t stream_sample_count = 16;
 /// Damage can imitate the header of a few packets.
 constexpr int minimum_audio_packet_count = 8;
 /// Bounds the search for a stream's first whole frame.
@@ -61,7 +61,8 @@ std::vector<LateStream> find_late_streams(const Demuxer& demuxer, LateStreamSear
   }
   BlockCache& source = demuxer.get_source();
   const bool reads_samples = search == LateStreamSearch::samples;
-  const std::int64_t stride = reads_samples ? std::max(source.get_size() / sample_count, sample_size) : sample_size;
+  const std::int64_t stride =
+      reads_samples ? std::max(source.get_size() / stream_sample_count, sample_size) : sample_size;
   for (std::int64_t offset = 0; reads_samples && offset < source.get_size(); offset += stride) {
     source.prefetch_range(offset, sample_size);
   }

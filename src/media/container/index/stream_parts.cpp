@@ -14,9 +14,9 @@ namespace {
 
 /// The probes for timestamp jumps divide the file alike, and so reuse these blocks.
 constexpr std::int64_t interval_count = 8;
-constexpr std::int64_t probe_size = BlockCache::block_size;
+constexpr std::int64_t part_probe_size = BlockCache::block_size;
 /// Fewer frames of another stream are a fragment, which is skipped.
-constexpr std::size_t minimum_frame_count = 16;
+constexpr std::size_t minimum_part_frame_count = 16;
 /// Indexing reads this size before the end of the file, and before a timestamp jump, in any case.
 constexpr std::int64_t margin_size = 256 << 10;
 constexpr std::int64_t maximum_video_sample_size = 16 << 20;
@@ -181,7 +181,7 @@ class PartSearch {
   bool is_current_video(const TransportPacket& frame) const { return current_videos_.contains(identify_video(frame)); }
 
   /// Returns up to `count` video frames from `offset` on, which end before one of `current_videos_`.
-  FrameSample read_other_frames(std::int64_t offset, std::size_t count = minimum_frame_count) {
+  FrameSample read_other_frames(std::int64_t offset, std::size_t count = minimum_part_frame_count) {
     source_.trim();
     TransportReader reader(source_, packet_size_, {offset, offset + maximum_video_sample_size});
     FrameSample frames;
@@ -197,7 +197,7 @@ class PartSearch {
     return frames;
   }
 
-  bool has_other_video(std::int64_t offset) { return read_other_frames(offset).size() == minimum_frame_count; }
+  bool has_other_video(std::int64_t offset) { return read_other_frames(offset).size() == minimum_part_frame_count; }
 
   /// Returns an offset in `range` that has another video, if the range ends with one.
   std::optional<std::int64_t> probe_range_end(ByteRange range) {
@@ -213,7 +213,7 @@ class PartSearch {
         } else if (packet->begins_video()) {
           offsets.push_back(packet->offset);
         }
-        if (offsets.size() == minimum_frame_count) {
+        if (offsets.size() == minimum_part_frame_count) {
           return offsets.front();
         }
       }
@@ -231,9 +231,9 @@ class PartSearch {
       const std::int64_t middle = std::midpoint(range.begin, range.end);
       (has_other_video(middle) ? range.end : range.begin) = middle;
     }
-    const FrameSample frames = read_other_frames(range.end, 4 * minimum_frame_count);
+    const FrameSample frames = read_other_frames(range.end, 4 * minimum_part_frame_count);
     // The first frames may be a fragment of a third stream, and the last may belong to the next part.
-    set_current_videos(frames, identify_video(frames.at(minimum_frame_count - 1)));
+    set_current_videos(frames, identify_video(frames.at(minimum_part_frame_count - 1)));
     return std::ranges::find_if(frames, [this](const auto& frame) { return is_current_video(frame); })->offset;
   }
 
@@ -252,7 +252,7 @@ class PartSearch {
     probe_offsets.insert(source_.get_size());
     source_.prefetch_range(source_.get_size() - margin_size, margin_size);
     for (std::int64_t index = 1; index < interval_count; ++index) {
-      source_.prefetch_range(*probe_offsets.insert(source_.get_size() / interval_count * index).first, probe_size);
+      source_.prefetch_range(*probe_offsets.insert(source_.get_size() / interval_count * index).first, part_probe_size);
     }
     const FrameSample head = read_other_frames(0);
     if (head.empty()) {

@@ -11,7 +11,7 @@ namespace playhead {
 namespace {
 
 /// These keep the corrections within their size limit.
-constexpr std::size_t maximum_jump_count = 256;
+constexpr std::size_t maximum_scanned_jump_count = 256;
 constexpr std::size_t maximum_part_end_count = 128;
 
 /// Returns nullopt if `packet` has no timestamp.
@@ -65,7 +65,7 @@ class JumpCheck final : public PacketCheck {
 
   void finish() override {
     auto& offsets = context_.corrections.jump_offsets;
-    if (const auto jump = std::exchange(jump_, std::nullopt); jump && offsets.size() < maximum_jump_count) {
+    if (const auto jump = std::exchange(jump_, std::nullopt); jump && offsets.size() < maximum_scanned_jump_count) {
       offsets.emplace(jump->first.offset, jump->second.offset);
     }
   }

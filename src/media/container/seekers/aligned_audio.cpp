@@ -10,7 +10,7 @@ namespace {
 
 /// TrueHD is last, because its header has the fewest fixed bits.
 constexpr std::array aligned_codecs{AV_CODEC_ID_OPUS, AV_CODEC_ID_PCM_BLURAY, AV_CODEC_ID_S302M, AV_CODEC_ID_TRUEHD};
-constexpr std::size_t header_size = 4;
+constexpr std::size_t frame_header_size = 4;
 
 /// Returns the bit rate that the first 32 bits of a frame state, or 0 if they are no header of `codec`.
 std::uint32_t get_lpcm_bit_rate(AVCodecID codec, std::uint32_t header) {
@@ -43,8 +43,8 @@ std::size_t get_opus_frame_size(std::string_view data) {
 }
 
 /// Returns the size of the frame of `codec` that begins `data`, or 0 if none does.
-std::size_t get_frame_size(AVCodecID codec, std::string_view data) {
-  if (data.size() < header_size) {
+std::size_t get_aligned_frame_size(AVCodecID codec, std::string_view data) {
+  if (data.size() < frame_header_size) {
     return 0;
   }
   const std::size_t size_field = parse_integer<2>(data);
@@ -54,15 +54,16 @@ std::size_t get_frame_size(AVCodecID codec, std::string_view data) {
     case AV_CODEC_ID_TRUEHD:
       return 2 * (size_field & 0xFFF);
     default:
-      return size_field > 0 && get_lpcm_bit_rate(codec, parse_integer<4>(data)) > 0 ? header_size + size_field : 0;
+      return size_field > 0 && get_lpcm_bit_rate(codec, parse_integer<4>(data)) > 0 ? frame_header_size + size_field
+                                                                                    : 0;
   }
 }
 
 std::optional<AlignedFrames> split_frames(AVCodecID codec, std::string_view payload) {
   AlignedFrames result{codec};
   do {
-    const std::size_t size = get_frame_size(codec, payload);
-    if (size < header_size || size > payload.size()) {
+    const std::size_t size = get_aligned_frame_size(codec, payload);
+    if (size < frame_header_size || size > payload.size()) {
       return std::nullopt;
     }
     result.frames.push_back(payload.substr(0, size));
@@ -84,8 +85,9 @@ std::optional<AlignedFrames> split_aligned_frames(std::string_view payload, AVCo
 }
 
 double get_lpcm_duration_s(AVCodecID codec, std::string_view frame) {
-  const std::uint32_t bit_rate = frame.size() < header_size ? 0 : get_lpcm_bit_rate(codec, parse_integer<4>(frame));
-  return bit_rate == 0 ? 0 : 8.0 * static_cast<double>(frame.size() - header_size) / bit_rate;
+  const std::uint32_t bit_rate =
+      frame.size() < frame_header_size ? 0 : get_lpcm_bit_rate(codec, parse_integer<4>(frame));
+  return bit_rate == 0 ? 0 : 8.0 * static_cast<double>(frame.size() - frame_header_size) / bit_rate;
 }
 
 }  // namespace playhead

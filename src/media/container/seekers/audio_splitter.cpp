@@ -26,7 +26,7 @@ constexpr int aligned_boundary_count = 2;
 /// How many consecutive frames identify a codec without sync words. One payload of random bytes in 4,000 resembles a
 /// TrueHD frame, and about one in 200,000 that of another such codec.
 constexpr std::size_t confirming_truehd_frame_count = 8;
-constexpr std::size_t confirming_frame_count = 2;
+constexpr std::size_t confirming_header_count = 2;
 /// A Blu-ray stream alternates between TrueHD and the same sound in AC-3, whose frames last 32 ms. So it has changed
 /// to TrueHD only after this duration, or this number of payloads, without another codec.
 constexpr double minimum_truehd_duration_s = 0.2;
@@ -181,7 +181,7 @@ AVCodecID AudioSplitter::identify_payload(std::string_view data) {
 
 bool AudioSplitter::is_pending_codec_confirmed() const {
   return pending_frame_count_ >=
-         (pending_codec_ == AV_CODEC_ID_TRUEHD ? confirming_truehd_frame_count : confirming_frame_count);
+         (pending_codec_ == AV_CODEC_ID_TRUEHD ? confirming_truehd_frame_count : confirming_header_count);
 }
 
 void AudioSplitter::release_pending_payloads(std::deque<Packet>& frames) {

@@ -10,7 +10,7 @@ namespace {
 
 using testing::ElementsAre;
 
-constexpr std::int64_t piece_size = 4 * block_size;
+constexpr std::int64_t wire_piece_size = 4 * block_size;
 
 /// A connection in a torrent of 10 pieces, with its events as text. Only complete answers count as events.
 struct ObservedConnection : PeerConnection::Observer {
@@ -20,7 +20,7 @@ struct ObservedConnection : PeerConnection::Observer {
   }
 
   void start_observing() {
-    connection.set_layout({piece_size, {0, 10 * piece_size}, 10 * piece_size});
+    connection.set_layout({wire_piece_size, {0, 10 * wire_piece_size}, 10 * wire_piece_size});
     connection.set_observer(*this);
   }
 
@@ -161,8 +161,8 @@ TEST(WireConnection, SendsKeepAlivesAndClosesOnlyAfterALongSilence) {
 TEST(WireConnection, IgnoresABlockBeyondATorrentThatEndsWithPadding) {
   ObservedConnection observed;
   const auto padding = std::make_shared<ByteSet>();
-  padding->insert({piece_size + 5, 2 * piece_size});
-  observed.connection.set_layout({piece_size, {0, 2 * piece_size}, 2 * piece_size, padding});
+  padding->insert({wire_piece_size + 5, 2 * wire_piece_size});
+  observed.connection.set_layout({wire_piece_size, {0, 2 * wire_piece_size}, 2 * wire_piece_size, padding});
   observed.connection.set_observer(observed);
 
   observed.peer.send_bytes(encode_message(MessageId::piece, {2, 0}, "x") + encode_message(MessageId::unchoke));

@@ -26,9 +26,9 @@ class PacedPeer final : public ModelPeer {
   }
 };
 
-class LibtorrentPeer final : public ModelPeer, sim::LibtorrentLimiter::Client {
+class ModelLibtorrentPeer final : public ModelPeer, sim::LibtorrentLimiter::Client {
  public:
-  LibtorrentPeer(const ModelPeerProfile& profile, ModelClock& clock, unsigned seed, ProgressHandler on_progress)
+  ModelLibtorrentPeer(const ModelPeerProfile& profile, ModelClock& clock, unsigned seed, ProgressHandler on_progress)
       : ModelPeer(profile, clock, seed, std::move(on_progress)),
         limiter_(
             {.get_time = [&clock] { return clock.now(); },
@@ -122,7 +122,7 @@ std::unique_ptr<ModelPeer> ModelPeer::create(const ModelPeerProfile& profile, Mo
                                              ProgressHandler on_progress) {
   switch (profile.client) {
     case ModelClient::libtorrent:
-      return std::make_unique<LibtorrentPeer>(profile, clock, seed, std::move(on_progress));
+      return std::make_unique<ModelLibtorrentPeer>(profile, clock, seed, std::move(on_progress));
     case ModelClient::transmission:
       return std::make_unique<TransmissionPeer>(profile, clock, seed, std::move(on_progress));
     case ModelClient::aria2:

@@ -11,9 +11,9 @@
 namespace playhead {
 namespace {
 
-constexpr std::int64_t piece_size = 1 << 20;
+constexpr std::int64_t stored_piece_size = 1 << 20;
 /// The checksum header takes another block.
-constexpr std::int64_t used_bytes_per_piece = piece_size + 4096;
+constexpr std::int64_t used_bytes_per_piece = stored_piece_size + 4096;
 
 /// The quota holds three pieces.
 class PieceStoreTest : public testing::Test {
@@ -36,11 +36,11 @@ class PieceStoreTest : public testing::Test {
     });
   }
 
-  const Bytes content{std::string(piece_size, 'x')};
+  const Bytes content{std::string(stored_piece_size, 'x')};
   const TemporaryDirectory directory;
   VirtualTime time;
   EventLoop& loop = time.add_loop();
-  EvictingQuota quota{loop, piece_size * 7 / 2};
+  EvictingQuota quota{loop, stored_piece_size * 7 / 2};
   PieceStore store{loop, quota, directory.get_path()};
   std::vector<std::shared_ptr<FilmPieces>> opened;
 };
@@ -119,7 +119,7 @@ TEST_F(PieceStoreTest, EvictionUnlistsAPieceWhoseFileCannotBeRemoved) {
   std::filesystem::remove(path);
   std::filesystem::create_directories(path / "child");
 
-  time.run_task(loop, store.evict(Content::source_pieces, 2 * piece_size));
+  time.run_task(loop, store.evict(Content::source_pieces, 2 * stored_piece_size));
 
   EXPECT_TRUE(pieces.get_pieces().empty());
   EXPECT_FALSE(std::filesystem::exists(directory.get_path() / "a/1.piece"));

@@ -14,14 +14,14 @@
 namespace playhead {
 namespace {
 
-constexpr int piece_size = 512 << 10;
-constexpr ByteRange first_piece{0, piece_size};
-const std::string content = generate_content(piece_size + 40'000);
+constexpr int assembled_piece_size = 512 << 10;
+constexpr ByteRange first_piece{0, assembled_piece_size};
+const std::string content = generate_content(assembled_piece_size + 40'000);
 
 /// Delivers `content` to an assembler on behalf of numbered peers.
 struct Assembly : PieceAssembler::Listener {
   explicit Assembly(const std::string& version)
-      : params(parse_torrent({TestTorrent({{"film.mkv", content}}, version, piece_size).get_metainfo()})) {}
+      : params(parse_torrent({TestTorrent({{"film.mkv", content}}, version, assembled_piece_size).get_metainfo()})) {}
 
   void on_piece_assembled(PieceIndex piece, Bytes bytes) override { pieces[piece] = bytes.view(); }
   void on_peer_banned(PeerId peer) override { banned_peers.insert(peer); }
@@ -51,7 +51,7 @@ struct Assembly : PieceAssembler::Listener {
 
   /// Has random peers fill the gaps of the first piece until it passes.
   void complete_first_piece(unsigned seed, std::uint64_t peer_count, const std::function<bool(PeerId)>& is_corrupt) {
-    for (std::mt19937 generator(seed); pieces.empty() && delivered_size < 100 * piece_size; now += 100us) {
+    for (std::mt19937 generator(seed); pieces.empty() && delivered_size < 100 * assembled_piece_size; now += 100us) {
       const PeerId peer(generator() % peer_count);
       const ByteRange gap = assembler.get_received().find_gaps(first_piece).front();
       const PeerSet* allowed_peers = assembler.find_allowed_peers(gap.begin, now);
@@ -74,7 +74,7 @@ struct Assembly : PieceAssembler::Listener {
 TEST(PieceAssembler, BansTheOnlySeedOnlyOnceAnotherPeerSuppliesItsFailedPiece) {
   Assembly assembly("v1");
   assembly.seed_count = 1;
-  assembly.deliver_range(PeerId(1), {piece_size, std::ssize(content)});
+  assembly.deliver_range(PeerId(1), {assembled_piece_size, std::ssize(content)});
   for (const Duration delay : {1s, 2s, 4s, 8s}) {
     assembly.deliver_range(PeerId(1), first_piece, true);
     assembly.now += delay;
@@ -94,7 +94,7 @@ TEST(PieceAssembler, BansASeedThatHasCorrectedItselfOnceAnotherSeedWorks) {
   assembly.deliver_range(PeerId(1), first_piece);
   EXPECT_TRUE(assembly.banned_peers.empty());
   assembly.seed_count = 2;
-  assembly.deliver_range(PeerId(2), {piece_size, std::ssize(content)});
+  assembly.deliver_range(PeerId(2), {assembled_piece_size, std::ssize(content)});
   EXPECT_EQ(assembly.banned_peers, PeerSet{PeerId(1)});
 }
 
@@ -156,7 +156,7 @@ TEST(PieceAssembler, FindsCorruptPeersAmongManyWithoutFetchingThePieceAgain) {
   assembly.complete_first_piece(1, 150, [](PeerId peer) { return peer.value < 3; });
 
   EXPECT_EQ(assembly.banned_peers, (PeerSet{PeerId(0), PeerId(1), PeerId(2)}));
-  EXPECT_LT(assembly.delivered_size, piece_size * 1.25);
+  EXPECT_LT(assembly.delivered_size, assembled_piece_size * 1.25);
 }
 
 TEST(PieceAssembler, LiftsARestrictionToPeersThatKeepSendingSlowly) {
@@ -187,7 +187,8 @@ RC_GTEST_PROP(PieceAssembler, EndsWithTheTruePieceAndBansNoHonestPeer, (unsigned
   assembly.complete_first_piece(seed, peer_count,
                                 [&](PeerId peer) { return peer.value < corrupt_count && corrupts(generator); });
 
-  RC_ASSERT(compute_checksum(assembly.pieces[PieceIndex(0)]) == compute_checksum(content.substr(0, piece_size)));
+  RC_ASSERT(compute_checksum(assembly.pieces[PieceIndex(0)]) ==
+            compute_checksum(content.substr(0, assembled_piece_size)));
   RC_ASSERT(std::ranges::all_of(assembly.banned_peers, [=](PeerId peer) { return peer.value < corrupt_count; }));
 }
 
