@@ -50,9 +50,14 @@ export async function seekApproximately(driver, { quality, duration_s, keyframe_
   );
   await page.reload();
   await page.waitForFunction(() => window.presentedFrames.length > 0);
-  const [{ number }] = await driver.takeFrames();
-  const isResumePoint = (timeS) => timeS >= 85 && timeS <= 100 && Math.abs(number - timeS * FRAME_RATE) <= 3;
-  assert.ok(keyframe_times_s.some(isResumePoint), `resumed at frame ${number}`);
+  // A frame callback can come several frames late, so only the played range shows where playback began.
+  await page.waitForFunction(() => document.querySelector("video").played.length > 0);
+  const startS = await page.$eval("video", (video) => video.played.start(0));
+  const isResumePoint = (timeS) => timeS >= 85 && timeS <= 100 && Math.abs(timeS - startS) < 0.002;
+  assert.ok(keyframe_times_s.some(isResumePoint), `resumed at ${startS} s`);
+  const [{ number, pictureTime }] = await driver.takeFrames();
+  assert.equal(number, Math.round(pictureTime * FRAME_RATE));
+  assert.ok(number >= Math.round(startS * FRAME_RATE), `frame ${number} precedes ${startS} s`);
 }
 
 /** Returns the first three requests of a seek to a seek point. */
