@@ -4,6 +4,8 @@ BUILD_DIRECTORY := build$(if $(filter release,$(PRESET)),,-$(PRESET))
 CORE_COUNT := $(shell nproc)
 # A system test runs several hosts, which mostly wait, so each test gets about two cores.
 SYSTEM_TEST_JOBS := $(shell echo $$(( ($(CORE_COUNT) + 1) / 2 )))
+# The unit tests' hosts write and sync thousands of files, which takes half of their time on a disk.
+UNIT_TEST_TMPDIR ?= /dev/shm
 PYTHON := /usr/bin/python3
 
 .PHONY: build demo test unit-test system-test real-swarm lint format package bundle clean
@@ -26,7 +28,7 @@ test: unit-test system-test
 unit-test: build
 	scripts/install-packages demo test
 	cmake --build $(BUILD_DIRECTORY)
-	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(CORE_COUNT) --output-on-failure --no-tests=error
+	TMPDIR=$(UNIT_TEST_TMPDIR) ctest --test-dir $(BUILD_DIRECTORY) --parallel $(CORE_COUNT) --output-on-failure --no-tests=error
 	npm --prefix web test
 
 system-test: build

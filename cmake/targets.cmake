@@ -23,7 +23,8 @@ function(playhead_add_test name)
   playhead_list_sources(sources)
   add_executable(${name}_test ${sources})
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
-  target_link_libraries(${name}_test PRIVATE playhead_test_support GTest::gtest_main ${ARGN})
+  target_link_libraries(${name}_test PRIVATE playhead_test_support GTest::gtest_main ${ARGN}
+                        $<TARGET_NAME_IF_EXISTS:PkgConfig::tcmalloc>)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_PREFIX ${name}.
                        PROPERTIES ENVIRONMENT RC_PARAMS=seed=1 TIMEOUT 600)
 endfunction()
