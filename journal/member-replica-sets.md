@@ -16,7 +16,7 @@ a replica that has missed the move is merely one that has missed some writes, an
 | Who chooses the successor? | A compare-and-swap in etcd, and replicas that seal only once | A restored etcd can split the seals, which blocks the group. It also needs a fourth topic |
 | | **Single-decree Paxos among the old replicas; the accept is the seal** | About 30 lines, and etcd is not involved |
 | How do hosts learn sets? | **From replies, and from one random peer every 2 s** | A stale set has no quorum, so speed does not matter for safety |
-| How many groups? | 256, with batched calls | Batches complicate every step |
+| How many groups? | 256, moved in batches | Batches complicate every step |
 | | **64, each moved by itself** | 60,000 viewers give a replica 234 writes a second (calculated) |
 | Who creates the first set? | **All registered hosts, unanimously** | The same rule converts the shards of 0.4.0, and re-forms a group that has lost its majority |
 | What does a damaged file cost? | A vote for each shard | A third state in every handler |
@@ -40,6 +40,19 @@ missing hosts (A and B confirm; a reader that suspects both asks C and D).
 The times are from one run of 300 alternating requests each, to two fleets of three hosts on three cores of a machine with a load of about 90. A `PUT` mostly waits for the journal's
 next write, so the order of the requests may explain that difference; it was not investigated.
 
+## The cost of a move
+
+Each group's move first made its own calls, and each vote or copy rewrote `members/groups`, which has all 64 groups. In one `EdgeTest` of three hosts, that file was 771 of 822
+durable writes, and the profile had JSON and the file system at its top.
+
+| Version | Writes of that file | CPU time of the test, three alternating runs |
+|---|---|---|
+| One call and one write for each vote | 771 | 1.09, 1.14 and 1.11 s |
+| **Votes for one host share a call (5 ms), changes share a write (5 ms), a repeated reservation writes nothing, and a new fleet's first sets all run at once** | 12 | 0.22, 0.18 and 0.17 s |
+
+The four changes were measured only together. A vote is still durable before its reply. The first sets now take about five calls to each host instead of 320 (calculated), and a move about 40 ms longer.
+Creating a set at its first use was rejected: it needs every host, so the first write of a group would fail whenever one is down.
+
 ## Wrong guesses
 
 - A copy first had one timeout of five minutes. In 5 of the first 800 histories a lost request then kept a retirement from ending. It now has 15 s, and continues where it was.
@@ -56,7 +69,7 @@ next write, so the order of the requests may explain that difference; it was not
 - A new host that meets an etcd without data before the others have registered again creates sets of its own. It answers "empty" until it meets the others; nothing is lost.
 - **A replaced host must still be forgotten** if its group has no quorum without it; see [the bug](bugs/rd1-replaced-host-blocks-members-state.md).
 - With one of two sites down, a device's URL needs two records, so about a quarter work. The player's record never changes, so any one replica that has it could answer.
-- The time of a move, and the first sets of a fleet of thousands of hosts (64 rounds of calls to all of them), are not measured.
+- The time of a move, and the first sets of a fleet of thousands of hosts, are not measured.
 
 ## The histories
 

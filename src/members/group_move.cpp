@@ -57,8 +57,7 @@ Task<GroupMove::Votes> GroupMove::call_voters(std::vector<HostId> hosts, std::op
                                               std::optional<ReplicaSet> successor) {
   std::erase_if(hosts, [this](const HostId& host) { return !context_.hosts.is_reachable(host); });
   const VoteRequest request{group_, set_, ballot, std::move(successor)};
-  Votes votes =
-      co_await call_hosts(context_.loop, context_.hosts, hosts, vote_method, request, get_member_call_options(false));
+  Votes votes = co_await context_.replica.request_votes(hosts, request);
   for (const auto& [host, vote] : votes) {
     disks_[host] = vote.disk_id;
     if (vote.is_draining && set_.find_replica(host) == nullptr) {

@@ -121,7 +121,11 @@ TimePoint GroupMover::check_groups() {
 }
 
 Task<> GroupMover::move_group(int group) {
-  const Subscription permit = co_await move_permits_.acquire();
+  // The first sets of a new fleet copy nothing, so they can all share their calls and writes.
+  Subscription permit;
+  if (context_.table.get_set(group).epoch > 0 || context_.table.has_previous_placement()) {
+    permit = co_await move_permits_.acquire();
+  }
   const ScopeExit on_exit([this, group] {
     moving_groups_.erase(group);
     request_check();

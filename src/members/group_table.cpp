@@ -16,6 +16,8 @@ constexpr Duration table_copy_timeout = 1s;
 constexpr std::size_t table_peer_count = 8;
 /// A change of the fleet moves many groups, whose sets then share one write.
 constexpr Duration save_delay = 200ms;
+/// The calls of concurrent moves arrive within this time, and then share one write too.
+constexpr Duration group_commit_delay = 5ms;
 
 }  // namespace
 
@@ -125,11 +127,10 @@ Task<> GroupTable::copy_from_peers(std::vector<HostId> peers) {
   }
 }
 
-Task<> GroupTable::update_state(int group, GroupState state) {
+void GroupTable::update_state(int group, GroupState state) {
   groups_.at(group) = std::move(state);
   ++version_;
   callbacks_.notify();
-  return save();
 }
 
 Task<> GroupTable::replace_disk_id() {
@@ -178,6 +179,7 @@ Task<> GroupTable::save() {
   if (saved_version_ >= required_version) {
     co_return;
   }
+  co_await loop_.sleep_for(group_commit_delay);
   const std::int64_t version = version_;
   const std::tuple snapshot(disk_id_, groups_, has_previous_placement_);
   co_await run_blocking(loop_, [&] {

@@ -46,9 +46,12 @@ class GroupTable {
   Task<> copy_from_peers(std::vector<HostId> peers);
   /// Whether a peer has answered that since the start. Until then the sets may be those of an old disk.
   bool has_copied_from_peer() const { return has_copied_from_peer_; }
-  /// Both take effect at once, and return when they are durable.
-  Task<> update_state(int group, GroupState state);
+  /// Takes effect at once. Call save() before another host relies on it.
+  void update_state(int group, GroupState state);
+  /// Takes effect at once, and returns when it is durable.
   Task<> replace_disk_id();
+  /// Returns when all earlier changes are durable. Concurrent calls share one write.
+  Task<> save();
 
   /// Calls `on_change` after a set, a seal or the disk id has changed.
   Subscription subscribe(std::function<void()> on_change) { return callbacks_.subscribe(std::move(on_change)); }
@@ -63,7 +66,6 @@ class GroupTable {
   std::uint64_t compute_digest() const;
   void update_previous_placement(bool has_evidence);
   void request_save();
-  Task<> save();
   Task<> copy_periodically();
 
   EventLoop& loop_;

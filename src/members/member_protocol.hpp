@@ -55,7 +55,8 @@ struct Vote {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Vote, disk_id, state, has_data, is_draining, previous_host_count)
 
-inline constexpr RpcMethod<VoteRequest, Vote> vote_method{"members.vote"};
+/// Replies with one vote for each request, once they are durable.
+inline constexpr RpcMethod<std::vector<VoteRequest>, std::vector<Vote>> vote_method{"members.vote"};
 
 struct GroupCopyRequest {
   int group = 0;
@@ -91,6 +92,18 @@ inline RpcCallOptions get_member_call_options(bool is_whole_shard) {
   return is_whole_shard ? RpcCallOptions{.timeout = 20s, .traffic = TrafficClass::bulk} : RpcCallOptions{3s};
 }
 
+/// Returns the replies of those `calls` that have succeeded.
+template <typename Reply>
+std::map<HostId, Reply> list_replies(const CallGroup<std::optional<Reply>>& calls) {
+  std::map<HostId, Reply> replies;
+  for (const auto& [host, reply] : calls.get_replies()) {
+    if (reply) {
+      replies.emplace(host, *reply);
+    }
+  }
+  return replies;
+}
+
 /// Calls all `targets`, and returns the replies once they are sufficient or every call has ended. `is_sufficient` also
 /// gets the hosts whose calls have not.
 template <typename Request, typename Reply>
@@ -103,17 +116,9 @@ Task<std::map<HostId, Reply>> call_hosts(
   for (const HostId& host : targets) {
     calls.add_call(host, hosts.try_call(host, method, request, options));
   }
-  const auto list_replies = [&calls] {
-    std::map<HostId, Reply> replies;
-    for (const auto& [host, reply] : calls.get_replies()) {
-      if (reply) {
-        replies.emplace(host, *reply);
-      }
-    }
-    return replies;
-  };
-  co_await calls.wait_until([&] { return is_sufficient && is_sufficient(list_replies(), calls.get_pending_hosts()); });
-  co_return list_replies();
+  co_await calls.wait_until(
+      [&] { return is_sufficient && is_sufficient(list_replies(calls), calls.get_pending_hosts()); });
+  co_return list_replies(calls);
 }
 
 }  // namespace playhead

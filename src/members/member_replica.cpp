@@ -17,8 +17,9 @@ MemberReplica::MemberReplica(Rpc& rpc, HostDirectory& hosts, GroupTable& table, 
   rpc.register_method(write_replica_method, [this](WithPayload<ShardRequest> request, const RpcContext&) {
     return serve_write(std::move(request));
   });
-  rpc.register_method(vote_method,
-                      [this](VoteRequest request, const RpcContext&) { return serve_vote(std::move(request)); });
+  rpc.register_method(vote_method, [this](std::vector<VoteRequest> requests, const RpcContext&) {
+    return serve_votes(std::move(requests));
+  });
   rpc.register_method(copy_group_method, [this](GroupCopyRequest request, const RpcContext& call) {
     return serve_copy(std::move(request), call.stop);
   });
@@ -69,6 +70,15 @@ Task<bool> MemberReplica::request_copy(Replica target, GroupCopyRequest request)
   }
 }
 
+Task<std::map<HostId, Vote>> MemberReplica::request_votes(std::vector<HostId> hosts, VoteRequest request) {
+  const CallGroup<std::optional<Vote>> calls(loop_);
+  for (const HostId& host : std::set(hosts.begin(), hosts.end())) {
+    calls.add_call(host, vote_batcher_.request_vote(host, request));
+  }
+  co_await calls.wait_until([] { return false; });
+  co_return list_replies(calls);
+}
+
 Task<ShardDigests> MemberReplica::compute_digests(int group) {
   ShardDigests digests;
   for (const int shard : co_await shards_.list_shards(table_.get_shard_range(group))) {
@@ -107,22 +117,33 @@ Task<WithPayload<ShardReply>> MemberReplica::serve_write(WithPayload<ShardReques
   co_return WithPayload<ShardReply>{reply};
 }
 
-Task<Vote> MemberReplica::serve_vote(VoteRequest request) {
-  table_.learn_set(request.group, request.set);
-  if (GroupState state = table_.get_state(request.group);
-      request.ballot && state.set == request.set && *request.ballot >= state.promised) {
-    state.promised = *request.ballot;
-    if (request.successor) {
-      state.accepted = {*request.ballot, *request.successor};
+Task<std::vector<Vote>> MemberReplica::serve_votes(std::vector<VoteRequest> requests) {
+  bool has_voted = false;
+  for (const VoteRequest& request : requests) {
+    table_.learn_set(request.group, request.set);
+    if (GroupState state = table_.get_state(request.group);
+        request.ballot && state.set == request.set && *request.ballot >= state.promised) {
+      state.promised = *request.ballot;
+      if (request.successor) {
+        state.accepted = {*request.ballot, *request.successor};
+      }
+      table_.update_state(request.group, state);
+      has_voted = true;
     }
-    co_await table_.update_state(request.group, state);
   }
-  const bool has_data = !(co_await shards_.list_shards(table_.get_shard_range(request.group))).empty();
+  if (has_voted) {
+    co_await table_.save();
+  }
   // The previous release counts a host that has stopped as retired, but it may only be slow to start again.
   const std::size_t host_count =
       std::max(hosts_.get_fleet_size(), hosts_.get_largest_fleet_size_since(TimePoint::min()));
-  co_return Vote{table_.get_disk_id(), table_.get_state(request.group), has_data, hosts_.get_local_host().is_draining,
-                 table_.has_previous_placement() ? host_count : 0};
+  std::vector<Vote> votes;
+  for (const VoteRequest& request : requests) {
+    const bool has_data = !(co_await shards_.list_shards(table_.get_shard_range(request.group))).empty();
+    votes.push_back({table_.get_disk_id(), table_.get_state(request.group), has_data,
+                     hosts_.get_local_host().is_draining, table_.has_previous_placement() ? host_count : 0});
+  }
+  co_return votes;
 }
 
 Task<bool> MemberReplica::serve_copy(GroupCopyRequest request, std::stop_token stop) {
@@ -136,9 +157,10 @@ Task<bool> MemberReplica::serve_copy(GroupCopyRequest request, std::stop_token s
     co_return false;
   }
   if (request.is_for_successor) {
-    GroupState state = table_.get_state(group);
-    state.is_reserved = true;
-    co_await table_.update_state(group, state);
+    if (GroupState state = table_.get_state(group); !std::exchange(state.is_reserved, true)) {
+      table_.update_state(group, state);
+    }
+    co_await table_.save();
   }
   std::size_t source_count = 0;
   for (const Replica& source : request.sources) {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "members/group_table.hpp"
-#include "members/member_protocol.hpp"
 #include "members/member_shards.hpp"
+#include "members/vote_batcher.hpp"
 
 namespace playhead {
 
@@ -17,6 +17,8 @@ class MemberReplica {
   Task<std::optional<GroupDigests>> pull_group(int group, Replica source, std::stop_token stop = {});
   /// Returns whether `target` has done what `request` asks. It fills in `target_disk_id`.
   Task<bool> request_copy(Replica target, GroupCopyRequest request);
+  /// Returns the votes of those `hosts` that answer.
+  Task<std::map<HostId, Vote>> request_votes(std::vector<HostId> hosts, VoteRequest request);
   Task<ShardDigests> compute_digests(int group);
   /// See ShardReply::is_caught_up.
   void mark_caught_up(int group) { caught_up_groups_.insert(group); }
@@ -25,7 +27,7 @@ class MemberReplica {
   ShardReply make_reply(const ShardRequest& request) const;
   Task<WithPayload<ShardReply>> serve_read(ShardRequest request);
   Task<WithPayload<ShardReply>> serve_write(WithPayload<ShardRequest> request);
-  Task<Vote> serve_vote(VoteRequest request);
+  Task<std::vector<Vote>> serve_votes(std::vector<VoteRequest> requests);
   Task<bool> serve_copy(GroupCopyRequest request, std::stop_token stop);
   Task<GroupDigests> serve_digests(int group, ReplicaSet set);
   Task<WithPayload<DiskId>> serve_fetch(int shard);
@@ -34,6 +36,7 @@ class MemberReplica {
   HostDirectory& hosts_;
   GroupTable& table_;
   MemberShards& shards_;
+  VoteBatcher vote_batcher_{loop_, hosts_};
   std::set<int> caught_up_groups_;
 };
 

@@ -48,8 +48,20 @@ class MemberFleet : public TestFleet {
   int group_count = MemberStore::Options().group_count;
   std::map<int, Duration> clock_offsets;
 
+  /// Returns how often all hosts together have written "members/groups".
+  int get_table_write_count() const { return disk_.table_write_count; }
+
  private:
-  UnsyncedDisk disk_;
+  struct CountingDisk : UnsyncedDisk {
+    void rename(const std::filesystem::path& source, const std::filesystem::path& target) override {
+      table_write_count += target.filename() == "groups" ? 1 : 0;
+      UnsyncedDisk::rename(source, target);
+    }
+
+    int table_write_count = 0;
+  };
+
+  CountingDisk disk_;
 };
 
 }  // namespace playhead

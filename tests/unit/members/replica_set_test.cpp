@@ -49,6 +49,12 @@ class ReplicaSetTest : public testing::Test, public MemberFleet {
   }
 };
 
+TEST_F(ReplicaSetTest, TheGroupsOfANewFleetShareTheWritesOfTheirFirstSets) {
+  grow_to(3);
+  ASSERT_TRUE(wait_until_settled());
+  EXPECT_LT(get_table_write_count(), group_count);
+}
+
 TEST_F(ReplicaSetTest, TheLastSiteOfThreeConfirmsNothingAfterTheOthersLeasesHaveEnded) {
   site_count = 3;
   fill_fleet(6);
