@@ -2,8 +2,8 @@
 PRESET ?= release
 BUILD_DIRECTORY := build$(if $(filter release,$(PRESET)),,-$(PRESET))
 CORE_COUNT := $(shell nproc)
-# A system test runs several hosts, which mostly wait, so each test gets about two cores.
-SYSTEM_TEST_JOBS := $(shell echo $$(( ($(CORE_COUNT) + 1) / 2 )))
+# A system test's hosts mostly wait: it uses under one core on average, and several in bursts.
+SYSTEM_TEST_JOBS ?= $(shell echo $$(( (3 * $(CORE_COUNT) + 1) / 4 )))
 # The unit tests' hosts write and sync thousands of files, which takes half of their time on a disk.
 UNIT_TEST_TMPDIR ?= /dev/shm
 PYTHON := /usr/bin/python3

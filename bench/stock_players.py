@@ -26,10 +26,9 @@ class Mpv:
         defaults = f"no-config no-ytdl idle vo=null ao=null msg-level=all=warn input-ipc-server={path}".split()
         self._process = Process(["mpv", *(f"--{setting}" for setting in defaults + settings)], directory / "mpv.log")
         self._process.spawn()
-        wait_until(path.exists, "mpv to listen")
         self._socket = socket.socket(socket.AF_UNIX)
         self._socket.settimeout(EVENT_TIMEOUT_S)
-        self._socket.connect(str(path))
+        wait_until(lambda: self._socket.connect_ex(str(path)) == 0, "mpv to listen")
         self._messages = map(json.loads, self._socket.makefile())
 
     def open_url(self, url: str, position_s: float) -> None:
