@@ -2,11 +2,13 @@
 PRESET ?= release
 BUILD_DIRECTORY := build$(if $(filter release,$(PRESET)),,-$(PRESET))
 CORE_COUNT := $(shell nproc)
-# A system test's hosts mostly wait: it uses under one core on average, and several in bursts.
-SYSTEM_TEST_JOBS ?= $(shell echo $$(( (3 * $(CORE_COUNT) + 1) / 4 )))
+# A system test's hosts mostly wait, so one core suffices. With a browser and a real encoder it needs two.
+SYSTEM_TEST_JOBS ?= $(CORE_COUNT)
+BROWSER_TEST_JOBS ?= $(shell echo $$(( ($(CORE_COUNT) + 1) / 2 )))
 # The unit tests' hosts write and sync thousands of files, which takes half of their time on a disk.
 UNIT_TEST_TMPDIR ?= /dev/shm
 PYTHON := /usr/bin/python3
+PYTEST := PLAYHEAD_BIN_DIR="$(CURDIR)/$(BUILD_DIRECTORY)/bin" $(PYTHON) -m pytest
 
 .PHONY: build demo test unit-test system-test real-swarm lint format package bundle clean
 
@@ -33,7 +35,8 @@ unit-test: build
 
 system-test: build
 	scripts/install-packages demo test real-swarm
-	PLAYHEAD_BIN_DIR="$(CURDIR)/$(BUILD_DIRECTORY)/bin" $(PYTHON) -m pytest tests/system --numprocesses $(SYSTEM_TEST_JOBS)
+	$(PYTEST) tests/system --ignore tests/system/browser --numprocesses $(SYSTEM_TEST_JOBS)
+	$(PYTEST) tests/system/browser --numprocesses $(BROWSER_TEST_JOBS)
 
 # ARGS holds options of the benchmark; see docs/real-swarm.md.
 real-swarm: build
