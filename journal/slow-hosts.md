@@ -53,7 +53,23 @@ On 300 and 1,000 hosts, machines that lost up to 60% of their time to their hype
 | The owner infers a takeover from a statement's age | A slow open looks the same |
 | **An edge marks the batch that follows a change of the owner's session, and the cause is `takeover`** | Exact, and true for a join and a crash too |
 
-The checker excuses such a takeover only if the slowness began before the workload. A host that steps aside during it without an injected fault still violates P4, so a detector that flaps is still caught.
+The checker at first excused such a takeover if the slowness began before the workload. It no longer does.
+
+### Two levels
+
+On 3,000 hosts, 721 of 815 changes without a cause followed reports of 21 to 112 ms. Such a delay harms neither planning, which has seconds, nor a run that is 40 s ahead. So slowness now only bars new work,
+and a second verdict, with the same window and hold-down, moves films and runs.
+
+| Option | Verdict |
+|---|---|
+| Raise the threshold | A host that runs for 5 ms of each 100 is only 45 ms late, and would get new runs and viewers |
+| Severe by latency alone | The same host would keep its films, since its timers are no later than under a busy hypervisor |
+| **Severe by latency, or by the share of a core that 20 ms of computation get** | It tells 5% from 40%. The probe runs only while the CPU is an outlier, and then costs 2% of a core |
+| Runs on a mildly slow host wait for a hedge | A hedge needs a waiting viewer, so each late run would stall once |
+| **Such a run moves when its lead is under a quarter of the run-ahead** | In virtual time, a run at 5% of its speed moves without a stall |
+
+The severe latencies are judgements, not measured knees: 250 ms is over twice the highest report on 3,000 hosts, 1 s is half of the fsync that gave a wait of 22 s, and 150 ms is below one TCP retransmission timeout.
+The flag in the registration says *mild*, so a registration of 0.4.0 reads as severe. That release ranks no slow host as an owner, so no host says mild while one is registered.
 
 A wrong guess: an idle host among busy peers might blame its network, because its calls wait for their loops. A test showed that it does not, since such peers report no network latency to compare with.
 

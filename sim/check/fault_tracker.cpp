@@ -24,10 +24,6 @@ void FaultTracker::observe(const Event& event) {
                                                     .end_time = event.time + event.get<double>("for_s")}));
   } else if (event.name == "host") {
     host_indexes_[event.get("host")] = event.get_host();
-  } else if (event.name == "host_slow" && event.time < 0) {
-    setup_recovery_times_[event.get_host()] = infinite_time;
-  } else if (event.name == "host_no_longer_slow" && setup_recovery_times_.contains(event.get_host())) {
-    setup_recovery_times_.at(event.get_host()) = std::min(setup_recovery_times_.at(event.get_host()), event.time);
   } else if (event.name == "ownership_started") {
     ownerships_[event.get_film()].push_back({event.get_host()});
   } else if (event.name == "ownership_ended") {
@@ -146,12 +142,6 @@ bool FaultTracker::is_host_draining(int host_index, Query query) const {
   return has_host_fault(host_index, [query](const Fault& fault) {
     return (fault.type == "restart_hosts" || fault.type == "stop_hosts") && fault.is_active(query);
   });
-}
-
-bool FaultTracker::has_recovered_from_setup(int host_index, Query query) const {
-  const auto found = setup_recovery_times_.find(host_index);
-  return found != setup_recovery_times_.end() && found->second <= query.time &&
-         query.time <= found->second + query.recovery_s;
 }
 
 std::optional<int> FaultTracker::find_owner(const FilmId& film) const {

@@ -38,10 +38,6 @@ class FaultTracker {
   /// Returns whether the host is draining because of an injected SIGTERM, or was at most `recovery_s` ago.
   bool is_host_draining(int host_index, Query query) const;
 
-  /// Returns whether the host has recovered in the last `recovery_s` from a slowness that began before the workload,
-  /// while the simulator was loading its machine. A slowness that begins during the workload needs an injected fault.
-  bool has_recovered_from_setup(int host_index, Query query) const;
-
   bool has_changed_owner(const FilmId& film) const {
     return ownerships_.contains(film) && ownerships_.at(film).size() > 1;
   }
@@ -100,8 +96,6 @@ class FaultTracker {
   std::map<FilmId, std::vector<Ownership>> ownerships_;
   std::map<std::string, std::set<int>> viewer_hosts_;
   std::map<std::string, int> host_indexes_;
-  /// For each host that has reported itself slow before the workload, when it first recovered.
-  std::map<int, double> setup_recovery_times_;
   /// The time of each rendition's last job that failed during a `slow_host` fault, and that fault.
   std::map<TrackKey, std::pair<double, const Fault*>> failed_jobs_;
 };

@@ -21,8 +21,6 @@ constexpr double idle_encoder_s = 10;
 constexpr double max_job_interval_s = 90;
 /// A job is late after 1 s at the earliest. The owner logs a dispatch a moment after it has made it.
 constexpr double min_hedge_delay_s = 0.9;
-/// From a host's recovery until every edge has sent it the playheads of its films.
-constexpr double takeover_delay_s = 10;
 /// From a save until the owner knows of it.
 constexpr double save_report_delay_s = 1;
 
@@ -296,10 +294,6 @@ class PlacementCheck : public Observer {
   /// and lets its lease expire.
   bool has_fault_cause(const Event& change, const CheckContext& context) const {
     if (is_film_touched(change.get_film(), change.time, context)) {
-      return true;
-    }
-    if (change.get("cause") == "takeover" &&
-        context.faults.has_recovered_from_setup(change.get_host(), {change.time, takeover_delay_s})) {
       return true;
     }
     if (change.get("cause") == "operator") {

@@ -313,8 +313,11 @@ class Host {
                      {std::bind_front(&WorkerLauncher::check_workers, &production_.get_launcher()),
                       std::bind_front(&Storage::check_disk, &storage_)},
                      [this] { handle_health_change(); }};
-  SlowHostDetector slow_host_detector_{loop_, rpc_, cluster_.get_host_directory(),
+  SlowHostDetector slow_host_detector_{loop_,
+                                       rpc_,
+                                       cluster_.get_host_directory(),
                                        make_disk_probe(loop_, storage_.get_disk(), directory_),
+                                       make_cpu_probe(loop_),
                                        std::bind_front(&Cluster::set_slow_resource, &cluster_)};
   Subscription worker_failures_ = production_.get_launcher().subscribe([this] { health_.report_failure(); });
   Subscription disk_failures_ =

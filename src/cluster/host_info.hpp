@@ -9,7 +9,8 @@
 namespace playhead {
 
 inline constexpr int current_fleet_version = 1;
-/// Hosts from this version on give all films of a torrent one owner. They store shared state as the version before.
+/// Hosts from this version on give all films of a torrent one owner, and read HostInfo::is_slowness_mild. They store
+/// shared state as the version before.
 inline constexpr int torrent_owner_fleet_version = 2;
 
 /// A host's registration.
@@ -42,16 +43,20 @@ struct HostInfo {
   bool is_retiring = false;
   /// The host keeps members' state in replica sets. Release 0.4.0 registers without it.
   bool has_replica_sets = false;
+  /// `slow_resource` is still fast enough for the host's films and runs. Release 0.4.0 registers without it.
+  bool is_slowness_mild = false;
 
   bool is_labelled() const { return !site.empty() || !rack.empty(); }
-  /// Whether films, runs and viewers go to other hosts while there are any.
+  /// Whether new work goes to other hosts while there are any.
   bool is_impaired() const { return is_sick || !slow_resource.empty(); }
+  /// Whether the host's films and runs move too.
+  bool is_severely_impaired() const { return is_sick || (!slow_resource.empty() && !is_slowness_mild); }
 
   bool operator==(const HostInfo&) const = default;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(HostInfo, id, public_url, profile, is_draining, is_sick, fleet_version,
                                                 interface_addresses, is_new, site, rack, quota_bytes, slow_resource,
-                                                is_retiring, has_replica_sets)
+                                                is_retiring, has_replica_sets, is_slowness_mild)
 
 /// An empty predicate accepts every host.
 using HostPredicate = std::function<bool(const HostInfo&)>;

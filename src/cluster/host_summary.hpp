@@ -21,7 +21,10 @@ class HostSummary {
   const std::set<HostId>& get_retiring_hosts() const { return retiring_hosts_; }
   /// Returns whether `origin` is serialize_origin() of a host's public URL.
   bool has_origin(const std::string& origin) const { return origin_counts_.contains(origin); }
-  /// Returns whether a host has a HostInfo::fleet_version below `current_fleet_version`.
+  /// Returns whether a host has a HostInfo::fleet_version below `fleet_version`.
+  bool has_version_below(int fleet_version) const {
+    return !version_counts_.empty() && version_counts_.begin()->first < fleet_version;
+  }
   bool has_previous_release() const { return has_version_below(current_fleet_version); }
   /// Returns the rendezvous key of the film's owner. It is the same for all films of a torrent, so that the fleet is
   /// one peer in each swarm. While a host ranks owners by the film's id, all do.
@@ -29,9 +32,6 @@ class HostSummary {
 
  private:
   void adjust_counts(const HostInfo& host, int difference);
-  bool has_version_below(int fleet_version) const {
-    return !version_counts_.empty() && version_counts_.begin()->first < fleet_version;
-  }
 
   std::map<std::string, std::size_t> site_counts_;
   std::map<ProfileId, std::size_t> profile_counts_;

@@ -21,7 +21,11 @@ constexpr std::size_t gossip_peer_count = 2;
 constexpr std::size_t max_gossip_peer_count = 16;
 /// A relay can miss a write that reuses a revision of a restored etcd, so copies are also compared while etcd works.
 constexpr Duration verification_interval = 1min;
+/// Changes that keep arriving postpone that comparison by at most this.
+constexpr Duration max_verification_delay = 10min;
 constexpr Duration max_delivery_gap = 2s;
+/// While this many transfers run or wait, gossip starts no other. The next round repeats what they leave out.
+constexpr std::size_t max_transfer_count = 4;
 constexpr std::size_t prefix_page_size = 50;
 /// Every host may find that etcd lacks the same keys. These limit the whole fleet to 1,000 writes a second.
 constexpr Duration publication_delay_per_host = 20ms;
@@ -63,7 +67,7 @@ ReplicatedMap::ReplicatedMap(const ReplicationContext& context, const std::strin
                          const auto [digest, offers_copy] = request;
                          const bool is_equal = digest == combine_digests(copy_.get_digests());
                          mediator_.handle_caller(call.caller);
-                         if (offers_copy && !is_equal) {
+                         if (offers_copy && !is_equal && transfer_count_ < max_transfer_count) {
                            loop_.spawn(copy_from_peer(call.caller, false));
                          }
                          return is_equal ? std::nullopt : std::optional(copy_.get_digests());
@@ -271,6 +275,8 @@ Task<> ReplicatedMap::publish_missing_values() {
 }
 
 Task<> ReplicatedMap::copy_shards(HostId peer, ShardedMap::Digests digests, std::stop_token stop) {
+  ++transfer_count_;
+  const ScopeExit on_exit([this] { --transfer_count_; });
   Subscription lock;
   for (std::size_t index = 0; index < ShardedMap::shard_count; ++index) {
     const auto is_needed = [&] { return digests[index] != 0 && digests[index] != copy_.get_digests()[index]; };
@@ -331,10 +337,12 @@ Task<> ReplicatedMap::gossip_periodically(std::function<bool()> is_etcd_current)
   std::size_t peer_count = gossip_peer_count;
   for (TimePoint last_round_at = loop_.now();;) {
     co_await loop_.sleep_for(topic_.probe_interval);
-    const bool is_due = loop_.now() >= last_round_at + verification_interval;
     // While the relay delivers changes, copies differ only by its delay, and comparing them would add to an overload.
     const bool is_receiving = loop_.now() < changes_received_at_ + max_delivery_gap;
-    if (is_due || (!is_receiving && !is_etcd_current()) || (has_publication_failed_ && !unpublished_keys_.empty())) {
+    const bool is_due =
+        loop_.now() >= last_round_at + verification_interval + (is_receiving ? max_verification_delay : Duration());
+    if (transfer_count_ < max_transfer_count &&
+        (is_due || (!is_receiving && !is_etcd_current()) || (has_publication_failed_ && !unpublished_keys_.empty()))) {
       peer_count = is_due || peer_confirmed_at_ >= last_round_at ? gossip_peer_count
                                                                  : std::min(2 * peer_count, max_gossip_peer_count);
       last_round_at = loop_.now();

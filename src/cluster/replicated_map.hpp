@@ -103,7 +103,8 @@ class ReplicatedMap {
   /// differs then joins this one.
   Task<> copy_from_peers(std::size_t peer_count, bool offers_copy = false);
   /// Exchanges copies with two peers in each Topic::probe_interval while `is_etcd_current` returns false or etcd
-  /// refuses a write-back, so a change reaches n hosts in about log3(n) rounds. Otherwise it does that once a minute.
+  /// refuses a write-back, so a change reaches n hosts in about log3(n) rounds. Otherwise it does that once a minute,
+  /// as soon as no changes arrive.
   void start_gossip(std::function<bool()> is_etcd_current);
 
  private:
@@ -140,6 +141,8 @@ class ReplicatedMap {
   Semaphore write_mutex_{loop_, 1};
   /// Shards are read from one peer at a time, so what several peers have is transferred once.
   Semaphore transfer_mutex_{loop_, 1};
+  /// The calls of copy_shards() that hold `transfer_mutex_` or wait for it.
+  std::size_t transfer_count_ = 0;
 };
 
 }  // namespace playhead

@@ -4,23 +4,46 @@ namespace playhead {
 
 namespace {
 
-/// Ranks only the hosts of `profile`, if it is given.
+/// In order of preference.
+enum class HostCondition { healthy, mildly_slow, severely_slow, sick };
+
+HostCondition get_host_condition(const HostInfo& host) {
+  if (host.is_severely_impaired()) {
+    return host.is_sick ? HostCondition::sick : HostCondition::severely_slow;
+  }
+  return host.is_impaired() ? HostCondition::mildly_slow : HostCondition::healthy;
+}
+
+/// Ranks the hosts whose condition is no worse than `limit`, or than the lowest limit above it that leaves any. Ranks
+/// only the hosts of `profile`, if it is given.
 std::vector<HostId> rank_healthy_hosts(const Membership& membership, const ProfileId* profile, std::string_view key,
-                                       std::size_t count) {
-  const auto has_profile = [profile](const HostInfo& host) { return !profile || host.profile == *profile; };
-  // A slow host is better than one that fails.
-  for (const auto is_healthy : {+[](const HostInfo& host) { return !host.is_impaired(); },
-                                +[](const HostInfo& host) { return !host.is_sick; }}) {
-    std::vector<HostId> hosts = membership.rank_eligible_hosts(
-        key, count, [&](const HostInfo& host) { return has_profile(host) && is_healthy(host); });
-    if (!hosts.empty()) {
+                                       std::size_t count, HostCondition limit) {
+  // Without an eligible host, a ranking visits every host.
+  if (profile != nullptr && !has_profile_host(membership, *profile)) {
+    return {};
+  }
+  for (;; limit = static_cast<HostCondition>(static_cast<int>(limit) + 1)) {
+    std::vector<HostId> hosts = membership.rank_eligible_hosts(key, count, [&](const HostInfo& host) {
+      return (profile == nullptr || host.profile == *profile) && get_host_condition(host) <= limit;
+    });
+    if (!hosts.empty() || limit == HostCondition::sick) {
       return hosts;
     }
   }
-  return membership.rank_eligible_hosts(key, count, has_profile);
 }
 
-bool is_draining_or_unhealthy(const HostInfo& host) { return host.is_draining || host.is_impaired(); }
+/// Returns whether `host` is draining or in a worse condition than `limit`, and another of its profile is neither.
+bool has_better_host(const Membership& membership, const HostId& host, HostCondition limit) {
+  const auto is_acceptable = [limit](const HostInfo& info) {
+    return !info.is_draining && get_host_condition(info) <= limit;
+  };
+  const auto found = membership.get_hosts().find(host);
+  if (found == membership.get_hosts().end() || is_acceptable(found->second)) {
+    return false;
+  }
+  const std::vector<HostId> successors = rank_profile_hosts(membership, found->second.profile, host.value, 1);
+  return !successors.empty() && is_acceptable(membership.get_hosts().at(successors.front()));
+}
 
 }  // namespace
 
@@ -39,30 +62,30 @@ std::optional<ProfileId> find_successor_profile(const Membership& membership, co
 
 std::vector<HostId> rank_profile_hosts(const Membership& membership, const ProfileId& profile, std::string_view key,
                                        std::size_t count) {
-  // Without an eligible host, a ranking visits every host.
-  return has_profile_host(membership, profile) ? rank_healthy_hosts(membership, &profile, key, count)
-                                               : std::vector<HostId>();
+  return rank_healthy_hosts(membership, &profile, key, count, HostCondition::healthy);
 }
 
 std::vector<HostId> rank_film_owners(const Membership& membership, const ProfileId& profile, const FilmId& film,
                                      std::size_t count) {
-  return rank_profile_hosts(membership, profile, membership.get_summary().get_owner_key(film), count);
+  return rank_healthy_hosts(membership, &profile, membership.get_summary().get_owner_key(film), count,
+                            HostCondition::mildly_slow);
 }
 
 HostId find_film_owner(const Membership& membership, const FilmSummary& film) {
-  const std::vector<HostId> hosts = rank_film_owners(membership, film.profile, film.id, 1);
-  return hosts.empty()
-             ? rank_healthy_hosts(membership, nullptr, membership.get_summary().get_owner_key(film.id), 1).front()
-             : hosts.front();
+  std::vector<HostId> hosts = rank_film_owners(membership, film.profile, film.id, 1);
+  if (hosts.empty()) {
+    hosts = rank_healthy_hosts(membership, nullptr, membership.get_summary().get_owner_key(film.id), 1,
+                               HostCondition::mildly_slow);
+  }
+  return hosts.front();
 }
 
 bool is_host_leaving(const Membership& membership, const HostId& host) {
-  const auto found = membership.get_hosts().find(host);
-  if (found == membership.get_hosts().end() || !is_draining_or_unhealthy(found->second)) {
-    return false;
-  }
-  const std::vector<HostId> successors = rank_profile_hosts(membership, found->second.profile, host.value, 1);
-  return !successors.empty() && !is_draining_or_unhealthy(membership.get_hosts().at(successors.front()));
+  return has_better_host(membership, host, HostCondition::mildly_slow);
+}
+
+bool is_host_avoided(const Membership& membership, const HostId& host) {
+  return has_better_host(membership, host, HostCondition::healthy) || is_host_leaving(membership, host);
 }
 
 Task<std::shared_ptr<const FilmRecord>> fetch_ready_film(Catalogue& catalogue, FilmId film) {

@@ -15,11 +15,12 @@ bool has_profile_host(const Membership& membership, const ProfileId& profile);
 std::optional<ProfileId> find_successor_profile(const Membership& membership, const ProfileId& profile);
 
 /// Returns the first `count` hosts in the rendezvous order of `key` whose encoders make `profile`, leaving out
-/// unhealthy hosts unless no other is left.
+/// impaired hosts unless no other is left.
 std::vector<HostId> rank_profile_hosts(const Membership& membership, const ProfileId& profile, std::string_view key,
                                        std::size_t count);
 
-/// Like rank_profile_hosts(), in the order in which the hosts would own `film` if it had `profile`.
+/// Like rank_profile_hosts(), in the order in which the hosts would own `film` if it had `profile`. Mild
+/// slowness does not change that order.
 std::vector<HostId> rank_film_owners(const Membership& membership, const ProfileId& profile, const FilmId& film,
                                      std::size_t count);
 
@@ -27,8 +28,10 @@ std::vector<HostId> rank_film_owners(const Membership& membership, const Profile
 /// profile if a reachable host does.
 HostId find_film_owner(const Membership& membership, const FilmSummary& film);
 
-/// Returns whether `host` is draining or unhealthy, and another one can take its work.
+/// Returns whether `host` is draining or severely impaired, and another one can take its films and runs.
 bool is_host_leaving(const Membership& membership, const HostId& host);
+/// Returns whether `host` gets no new runs, because it is leaving, or is mildly slow while another one is healthy.
+bool is_host_avoided(const Membership& membership, const HostId& host);
 
 /// Returns the record of a film that is ready; throws ErrorCode::not_found.
 Task<std::shared_ptr<const FilmRecord>> fetch_ready_film(Catalogue& catalogue, FilmId film);

@@ -71,7 +71,7 @@ std::vector<Json> EncoderHost::describe_runs() const {
 
 HostLoad EncoderHost::get_load() const {
   HostLoad load = admission_.get_load();
-  if (is_host_leaving(membership_, rpc_.get_local_host())) {
+  if (is_host_avoided(membership_, rpc_.get_local_host())) {
     load.slot_count = 0;
   }
   return load;

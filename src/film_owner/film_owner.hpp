@@ -84,7 +84,7 @@ class FilmOwner : public std::enable_shared_from_this<FilmOwner> {
   FilmDownload download_{film_};
   FileReaders readers_{film_, demand_.get_playheads(), download_.get_source_map()};
   ReaderAdmission reader_admission_;
-  JobDispatcher dispatcher_{film_, saved_, placement_.get_table(), download_};
+  JobDispatcher dispatcher_{film_, saved_, placement_.get_table(), download_, demand_.get_playheads()};
   SegmentWaiters waiters_{film_, saved_, placement_.get_table(), dispatcher_, download_};
   WaitMonitor wait_monitor_{film_, placement_.get_table(), waiters_, download_};
   FilmPreparation preparation_{film_, demand_, saved_, placement_, dispatcher_};

@@ -2,7 +2,6 @@
 
 #include "coordination/ownership.hpp"
 #include "coordination/protocol.hpp"
-#include "core/future.hpp"
 
 namespace playhead {
 namespace {
@@ -10,8 +9,10 @@ namespace {
 constexpr std::size_t hosts_per_scope = 6;
 /// Of one film. It is more than the hosts of a scope admit at once.
 constexpr std::size_t maximum_queued_run_count = 16;
-/// A host that takes longer to state its load is no good choice.
-constexpr Duration load_reply_timeout = 100ms;
+/// A host that takes longer to state its load is chosen only if no nearer one has room.
+constexpr Duration prompt_reply_time = 100ms;
+/// Two passes that both wait this long end before a wait counts as starved.
+constexpr Duration load_reply_timeout = 600ms;
 /// If other work leaves a host less of its cores, a job is late there too.
 constexpr double min_spare_host_core_fraction = 0.75;
 
@@ -23,6 +24,10 @@ Task<std::optional<HostChoice>> HostSelector::select_host(QueuedRun run, std::se
   while (true) {
     const std::map<HostId, HostLoad> pool = reserve_for_earlier_runs(loads_, run);
     const std::optional<HostId> selected = find_least_loaded_host(pool, run.load, excluded);
+    if (!selected && scope_ == get_widest_scope() && has_pending_load(excluded)) {
+      co_await wait_for_load();
+      continue;
+    }
     if (scope_ == get_widest_scope() ||
         (selected && is_host_sufficient(pool.at(*selected), run.load, scope_ == Scope::local))) {
       if (selected) {
@@ -117,21 +122,29 @@ Task<> HostSelector::widen_scope() {
   if (scope_ == Scope::local && host_.membership.get_hosts().at(hosts.front()).profile != profile_) {
     co_return;
   }
-  std::map<HostId, Future<HostLoad>> replies;
+  std::set<HostId> asked_hosts;
   for (const HostId& host : hosts) {
-    if (!loads_.contains(host)) {
-      replies.emplace(host, start_task(host_.loop, host_.rpc.call(host, get_load_method, {})));
+    if (!loads_.contains(host) && replies_->pending_hosts.insert(host).second) {
+      asked_hosts.insert(host);
+      host_.loop.spawn(fetch_load(host_.rpc, host_.membership, host, replies_));
     }
   }
-  const TimePoint deadline = scope_ == Scope::local ? no_deadline : host_.loop.now() + load_reply_timeout;
-  for (const auto& [host, reply] : replies) {
-    try {
-      const HostLoad load = co_await reply.get(deadline);
-      loads_[host] = load;
-    } catch (const Error&) {
-      loads_[host] = HostLoad{.slot_count = 0};
-    }
+  const TimePoint deadline = scope_ == Scope::local ? no_deadline : host_.loop.now() + prompt_reply_time;
+  const auto is_pending = [this](const HostId& host) { return replies_->pending_hosts.contains(host); };
+  while (std::ranges::any_of(asked_hosts, is_pending) && co_await replies_->changed.wait(deadline)) {
   }
+}
+
+Task<> HostSelector::fetch_load(Rpc& rpc, Membership& membership, HostId host, std::shared_ptr<Replies> replies) {
+  HostLoad load{.slot_count = 0};
+  try {
+    load = co_await rpc.call(host, get_load_method, {}, {load_reply_timeout});
+  } catch (const Error& error) {
+    membership.report_call_error(host, error);
+  }
+  replies->loads[host] = std::move(load);
+  replies->pending_hosts.erase(host);
+  replies->changed.notify_all();
 }
 
 }  // namespace playhead

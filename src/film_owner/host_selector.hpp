@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "core/future.hpp"
 #include "film_owner/owner_dependencies.hpp"
 #include "planner/host_selection.hpp"
 
@@ -23,8 +24,14 @@ class HostSelector {
   std::optional<HostChoice> select_trial_host(const RunLoad& run, const std::set<HostId>& excluded) const;
   /// Returns the least loaded such host on which `run` would start as fast as on an idle one.
   std::optional<HostChoice> select_spare_host(const RunLoad& run, std::set<HostId> excluded) const;
-  /// Asks every host that select_host() might ask.
+  /// Asks every host that select_host() might ask, and waits for those that answer promptly.
   Task<> load_pool();
+  /// Returns whether a host that is not `excluded` has been asked for its load, and may still answer.
+  bool has_pending_load(const std::set<HostId>& excluded) const {
+    return !std::ranges::includes(excluded, replies_->pending_hosts);
+  }
+  /// Returns after the next reply or timeout. Call it only while a load is pending.
+  Task<bool> wait_for_load() const { return replies_->changed.wait(); }
   /// Returns whether one of the hosts that have been asked admits `run`, if it arrives now.
   bool can_admit(const RunLoad& run) const;
   /// Replaces the film's runs in the queues of this host and its neighbours, for about a second.
@@ -33,6 +40,14 @@ class HostSelector {
  private:
   enum class Scope { none, local, neighbours, sample };
 
+  /// The calls may outlive the selector.
+  struct Replies {
+    Condition changed;
+    std::set<HostId> pending_hosts;
+    std::map<HostId, HostLoad> loads;
+  };
+
+  static Task<> fetch_load(Rpc& rpc, Membership& membership, HostId host, std::shared_ptr<Replies> replies);
   Scope get_widest_scope() const { return host_.options.pool_encoders ? Scope::sample : Scope::local; }
   std::vector<HostId> list_hosts(Scope scope) const;
   Task<> widen_scope();
@@ -41,7 +56,8 @@ class HostSelector {
   FilmId film_;
   ProfileId profile_;
   Scope scope_ = Scope::none;
-  std::map<HostId, HostLoad> loads_;
+  std::shared_ptr<Replies> replies_ = std::make_shared<Replies>(Condition(host_.loop));
+  std::map<HostId, HostLoad>& loads_ = replies_->loads;
 };
 
 }  // namespace playhead

@@ -35,8 +35,13 @@ bool is_companion(const Rendition& track, const Priority& priority, bool is_lead
 }  // namespace
 
 JobDispatcher::JobDispatcher(FilmContext& film, SavedSegments& saved, const RunTable& runs,
-                             const FilmDownload& download)
-    : film_(film), saved_(saved), runs_(runs), download_(download), failed_hosts_(film.loop, failed_host_lifetime) {}
+                             const FilmDownload& download, const PlayheadTable& playheads)
+    : film_(film),
+      saved_(saved),
+      runs_(runs),
+      download_(download),
+      playheads_(playheads),
+      failed_hosts_(film.loop, failed_host_lifetime) {}
 
 void JobDispatcher::update_run_jobs() {
   request_missing_audio();
@@ -54,7 +59,11 @@ void JobDispatcher::update_run_jobs() {
     const SegmentKey video{film_.make_track(source_rendition), key.index};
     const bool is_part_of_run = key == video || (request.priority.urgency == Urgency::waiting &&
                                                  !saved_.get_finished(source_rendition).contains(key.index));
-    return is_part_of_run && !request.is_polled && !due.contains(video) && request.withdrawal.request_stop();
+    // A handover invalidates the listings, and no segment is due until its listing has arrived again.
+    const bool is_being_listed = is_part_of_run && runs_.find_approaching_run(source_rendition, key.index) != nullptr &&
+                                 saved_.find_first_unknown(source_rendition, key.index) == key.index;
+    return is_part_of_run && !request.is_polled && !due.contains(video) && !is_being_listed &&
+           request.withdrawal.request_stop();
   });
 }
 
@@ -84,11 +93,15 @@ void JobDispatcher::request_unplanned_segment(const SegmentKey& key) {
   const auto previous = requests_.find(key);
   if (key.index.value < 0 || key.index >= film_.timeline.get_end() ||
       saved_.get_finished(source_rendition).contains(key.index) ||
-      (previous != requests_.end() &&
-       (previous->second.is_polled || previous->second.priority.urgency == Urgency::waiting))) {
+      (previous != requests_.end() && previous->second.priority.urgency == Urgency::waiting)) {
     return;
   }
-  const Request request{{Urgency::playback, film_.loop.now()}, true};
+  const std::optional<TimePoint> wait_start = playheads_.find_wait_start(source_rendition, key.index);
+  if (!wait_start && previous != requests_.end() && previous->second.is_polled) {
+    return;
+  }
+  const Request request{{wait_start ? Urgency::waiting : Urgency::playback, wait_start.value_or(film_.loop.now())},
+                        true};
   film_.spawn_task(run_request({.key = key, .priority = request.priority}, request));
   std::exchange(requests_[key], request).withdrawal.request_stop();
 }

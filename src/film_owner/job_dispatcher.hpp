@@ -10,7 +10,8 @@ namespace playhead {
 /// the runs of `source_rendition`, and the audio and subtitle segments that a video job has omitted.
 class JobDispatcher {
  public:
-  JobDispatcher(FilmContext& film, SavedSegments& saved, const RunTable& runs, const FilmDownload& download);
+  JobDispatcher(FilmContext& film, SavedSegments& saved, const RunTable& runs, const FilmDownload& download,
+                const PlayheadTable& playheads);
 
   /// Requests the segments that the runs need now, and withdraws those that they no longer need.
   void update_run_jobs();
@@ -54,6 +55,7 @@ class JobDispatcher {
   SavedSegments& saved_;
   const RunTable& runs_;
   const FilmDownload& download_;
+  const PlayheadTable& playheads_;
   std::map<SegmentKey, Request> requests_;
   /// The tracks whose latest job has failed.
   std::map<RenditionId, Failure> failures_;

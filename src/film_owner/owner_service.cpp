@@ -1,5 +1,6 @@
 #include "film_owner/owner_service.hpp"
 
+#include "core/linked_stop_source.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
 #include "core/scope_exit.hpp"
@@ -10,7 +11,9 @@ namespace playhead {
 namespace {
 
 constexpr Duration reconciliation_interval = 1s;
-/// The caller already suspects the owner, so a short silence confirms it.
+/// Returns whether the callee's failure detector suspects a registered host. Release 0.4.0 lacks the method.
+constexpr RpcMethod<HostId, bool> is_suspected_method{"owner.is_host_suspected", Forwarding::allowed};
+/// If the caller already suspects the owner, a short silence confirms it.
 constexpr Duration owner_probe_timeout = 300ms;
 /// The caller's own timeout ends a forwarded call earlier.
 constexpr Duration forwarding_timeout = 10s;
@@ -34,10 +37,12 @@ Task<Reply> OwnerService::route_request(OwnerMethod<Body, Reply> method, Handler
     const std::shared_ptr<const FilmRecord> record = co_await fetch_ready_film(host_.catalogue, request.film);
     if (std::exchange(request.is_forwarded, true)) {
       require_registration();
-    } else {
-      if (const std::optional<HostId> other_owner = co_await find_other_live_owner(record)) {
-        co_return co_await host_.rpc.call(*other_owner, method, std::move(request), {forwarding_timeout, context.stop});
-      }
+    } else if (const std::optional<HostId> other_owner = co_await find_other_live_owner(record, context.caller)) {
+      const std::stop_source owner_lost;
+      const Subscription on_suspicion = host_.membership.stop_when_unreachable(*other_owner, owner_lost);
+      const LinkedStopSource stop(context.stop, owner_lost.get_token());
+      co_return co_await host_.rpc.call(*other_owner, method, std::move(request),
+                                        {forwarding_timeout, stop.get_token()});
     }
     const auto complete_record = co_await host_.indexes.load_timeline(record, no_deadline, context.stop);
     host_.catalogue.require_source_tag(record->id, record->get_source_tag());
@@ -72,6 +77,9 @@ OwnerService::OwnerService(OwnerDependencies dependencies)
   register_film_method(explain_wait_method, &explain_wait);
   register_film_method(list_slow_renditions_method, &list_slow_renditions);
   host_.rpc.register_method(describe_film_method, std::bind_front(&OwnerService::report_activity, this));
+  host_.rpc.register_method(is_suspected_method, [this](const HostId& host, const RpcContext&) {
+    return host_.membership.get_hosts().contains(host) && !host_.membership.is_reachable(host);
+  });
   is_read_yielding_ = std::bind_front(&OwnerService::is_read_yielding, this);
   register_file_service(host_.rpc, host_.catalogue, host_.source_manager, is_read_yielding_);
   update_gauges();
@@ -121,18 +129,31 @@ Task<Json> OwnerService::report_activity(OwnerRequest<NoMessage> request, RpcCon
                                           : describe_idle_film(*record, host_.rpc.get_local_host());
 }
 
-Task<std::optional<HostId>> OwnerService::find_other_live_owner(std::shared_ptr<const FilmRecord> film) {
-  const HostId owner = find_film_owner(host_.membership, *film);
-  if (owner == host_.rpc.get_local_host()) {
-    co_return std::nullopt;
-  }
-  // An owner that answers may be unable to call other hosts, which only a ping reveals.
-  host_.membership.report_failure(owner);
-  try {
-    co_await host_.rpc.call(owner, get_load_method, {}, {owner_probe_timeout});
-    co_return owner;
-  } catch (const Error&) {
-    co_return std::nullopt;
+Task<std::optional<HostId>> OwnerService::find_other_live_owner(std::shared_ptr<const FilmRecord> film, HostId caller) {
+  while (true) {
+    const HostId owner = find_film_owner(host_.membership, *film);
+    if (owner == host_.rpc.get_local_host()) {
+      co_return std::nullopt;
+    }
+    // An owner that answers may be unable to call other hosts, which only a ping reveals.
+    host_.membership.report_failure(owner);
+    const Future<bool> caller_suspicion = start_task(host_.loop, host_.rpc.call(caller, is_suspected_method, owner));
+    try {
+      co_await host_.rpc.call(owner, get_load_method, {}, {owner_probe_timeout});
+      co_return owner;
+    } catch (const Error& error) {
+      log_debug("owner_probe_failed", {{"film", film->id}, {"cause", error.to_json()}});
+    }
+    try {
+      if (co_await caller_suspicion.get()) {
+        co_return std::nullopt;
+      }
+    } catch (const Error& error) {
+      log_debug("caller_suspicion_unknown", {{"film", film->id}, {"cause", error.to_json()}});
+    }
+    if (host_.membership.is_reachable(owner)) {
+      co_return owner;
+    }
   }
 }
 
@@ -177,6 +198,9 @@ Task<> OwnerService::hand_over_film(std::shared_ptr<FilmOwner> owner, HostId suc
   } catch (const Error& error) {
     log_warning("handover_failed", {{"film", film}, {"cause", error.to_json()}});
     host_.membership.report_failure(successor);
+    if (const auto owned = films_.find(film); owned != films_.end() && owned->second.owner == owner) {
+      owned->second.is_handing_over = false;
+    }
     co_return;
   }
   std::erase_if(handed_over_lease_ends_, [this](const auto& entry) { return entry.second <= host_.loop.now(); });
@@ -232,11 +256,12 @@ void OwnerService::reconcile_ownership() {
   for (const auto& [film, owned] : std::map(films_)) {
     if (owned.owner->is_idle()) {
       remove_owner(film, {.name = "expiry"});
-    } else if (owned.check_rank_at.value_or(no_deadline) <= now) {
+    } else if (!owned.is_handing_over && owned.check_rank_at.value_or(no_deadline) <= now) {
       films_.at(film).check_rank_at.reset();
       const HostId first_host = find_film_owner(host_.membership, *owned.owner->get_context().record);
       if (first_host != host_.rpc.get_local_host()) {
         films_.at(film).check_rank_at = now + reconciliation_interval;
+        films_.at(film).is_handing_over = true;
         ++handover_count_;
         host_.loop.spawn(hand_over_film(owned.owner, first_host));
       }

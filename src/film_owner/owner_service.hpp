@@ -34,6 +34,7 @@ class OwnerService {
     std::optional<TimePoint> check_rank_at;
     /// Whether the film's record had a preparation at its last change.
     bool has_preparation = false;
+    bool is_handing_over = false;
   };
 
   /// `handler` is invoked with a FilmOwner and a Body, and returns a Reply or a Task<Reply>.
@@ -42,9 +43,10 @@ class OwnerService {
   template <typename Body, typename Reply, typename Handler>
   Task<Reply> route_request(OwnerMethod<Body, Reply> method, Handler handler, OwnerRequest<Body> request,
                             RpcContext context);
-  /// Returns the host that ranks first for `film`, unless it is this one or does not answer.
   Task<Json> report_activity(OwnerRequest<NoMessage> request, RpcContext context) const;
-  Task<std::optional<HostId>> find_other_live_owner(std::shared_ptr<const FilmRecord> film);
+  /// Returns the host that ranks first for `film`, unless it is this one, or `caller` suspects it and it does not
+  /// answer a probe.
+  Task<std::optional<HostId>> find_other_live_owner(std::shared_ptr<const FilmRecord> film, HostId caller);
   void require_registration() const;
   void add_owner(const std::shared_ptr<const FilmRecord>& film);
   void remove_owner(const FilmId& film, const PlacementCause& cause);

@@ -64,7 +64,7 @@ std::optional<PlacementCause> find_host_loss(const Membership& membership, const
     return std::nullopt;
   }
   const HostInfo& info = membership.get_hosts().at(host);
-  if (!info.is_impaired()) {
+  if (!info.is_severely_impaired()) {
     return PlacementCause{.name = "operator", .detail = fmt::format("host {} is draining", host)};
   }
   return PlacementCause{.name = "fault", .detail = fmt::format("host {} is {}", host, info.is_sick ? "sick" : "slow")};

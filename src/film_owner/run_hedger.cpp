@@ -65,25 +65,36 @@ Duration RunHedger::compute_hedge_delay(const PlacedRun& placed) const {
 Task<> RunHedger::hedge_job(RenditionId rendition, HostJob job) {
   HostSelector selector(film_, *film_.record);
   co_await selector.load_pool();
-  // The plan may have changed while the hosts were asked for their load.
-  PlacedRun* placed = runs_.find_run(rendition, job.index);
-  if (film_.stop.stop_requested() || placed == nullptr || find_current_job(*placed) != job ||
-      !find_wait_start(placed->run, job.index)) {
-    co_return;
+  while (true) {
+    // The plan may have changed while the hosts were asked for their load.
+    PlacedRun* placed = runs_.find_run(rendition, job.index);
+    if (film_.stop.stop_requested() || placed == nullptr || find_current_job(*placed) != job ||
+        !find_wait_start(placed->run, job.index)) {
+      co_return;
+    }
+    std::set<HostId> excluded = placed->status.excluded_hosts;
+    excluded.insert(job.host);
+    if (std::optional<HostChoice> choice =
+            selector.select_spare_host(admission_.estimate_load(placed->run), excluded)) {
+      co_return move_run(*placed, job, *std::move(choice));
+    }
+    if (!selector.has_pending_load(excluded)) {
+      co_return;
+    }
+    co_await selector.wait_for_load();
   }
-  std::set<HostId> excluded = placed->status.excluded_hosts;
-  excluded.insert(job.host);
-  if (std::optional<HostChoice> choice = selector.select_spare_host(admission_.estimate_load(placed->run), excluded)) {
-    placed->hedged_job = job;
-    placed->cause = placed->wait_cause ? placed->wait_cause->first : placed->cause;
-    PlacementCause cause = placed->cause;
-    cause.detail = fmt::format("host {} is late with the segment", job.host);
-    cause.late_index = job.index;
-    placed->status = release_run(std::move(placed->status), true);
-    log_placement_change(film_, "moved", *placed, cause);
-    admitter_.admit(*placed, std::move(choice));
-    film_.request_update();
-  }
+}
+
+void RunHedger::move_run(PlacedRun& placed, const HostJob& job, HostChoice choice) const {
+  placed.hedged_job = job;
+  placed.cause = placed.wait_cause ? placed.wait_cause->first : placed.cause;
+  PlacementCause cause = placed.cause;
+  cause.detail = fmt::format("host {} is late with the segment", job.host);
+  cause.late_index = job.index;
+  placed.status = release_run(std::move(placed.status), true);
+  log_placement_change(film_, "moved", placed, cause);
+  admitter_.admit(placed, std::move(choice));
+  film_.request_update();
 }
 
 }  // namespace playhead

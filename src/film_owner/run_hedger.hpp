@@ -21,6 +21,7 @@ class RunHedger {
   std::optional<HostJob> find_current_job(const PlacedRun& placed) const;
   Duration compute_hedge_delay(const PlacedRun& placed) const;
   Task<> hedge_job(RenditionId rendition, HostJob job);
+  void move_run(PlacedRun& placed, const HostJob& job, HostChoice choice) const;
 
   FilmContext& film_;
   RunTable& runs_;

@@ -1,6 +1,12 @@
 #include "film_owner/run_placement.hpp"
 
 namespace playhead {
+namespace {
+
+/// A run is late once its lead over a playing viewer is below the run-ahead divided by this.
+constexpr int late_run_ahead_divisor = 4;
+
+}  // namespace
 
 RunPlacement::RunPlacement(FilmContext& film, const SavedSegments& saved, SourceQueries source)
     : film_(film),
@@ -96,8 +102,30 @@ void RunPlacement::release_lost_hosts() {
       placed.cause = *cause;
       placed.status = release_run(std::move(placed.status), false);
       log_placement_change(film_, "moved", placed, placed.cause);
+    } else if (const std::optional<HostId> late_host = find_late_slow_host(placed)) {
+      const PlacementCause delay{.name = "fault", .detail = fmt::format("host {} is slow", *late_host)};
+      if (late_host == host) {
+        placed.cause = delay;
+        placed.status = release_run(std::move(placed.status), true);
+        log_placement_change(film_, "moved", placed, placed.cause);
+      } else {
+        splitter_.replace_part(placed, *late_host, delay);
+      }
     }
   }
+}
+
+std::optional<HostId> RunPlacement::find_late_slow_host(const PlacedRun& placed) const {
+  const SegmentIndex cursor = table_.find_cursor(placed);
+  const std::optional<HostId> host = placed.find_segment_host(cursor);
+  if (!host || !film_.options.pool_encoders || !is_host_avoided(film_.membership, *host)) {
+    return std::nullopt;
+  }
+  const TimePoint horizon = film_.loop.now() + film_.options.run_ahead / late_run_ahead_divisor;
+  const bool is_late = std::ranges::any_of(placed.run.demands, [&](const SegmentDemand& demand) {
+    return demand.is_playing && demand.range.contains(cursor) && demand.get_deadline(cursor) <= horizon;
+  });
+  return is_late && table_.find_cursor_priority(placed, horizon) && admission_.has_source(cursor) ? host : std::nullopt;
 }
 
 /// The host of a trial may have no room for the rest of the run, which then moves to one that has.

@@ -46,6 +46,8 @@ class RunPlacement {
 
  private:
   void release_lost_hosts();
+  /// Returns the host of the run's next segment if that host is mildly slow and has fallen behind a playing viewer.
+  std::optional<HostId> find_late_slow_host(const PlacedRun& placed) const;
   void end_finished_trials();
   void replace_throttled_runs();
   void send_assignments(const std::vector<RenditionId>& prepared);

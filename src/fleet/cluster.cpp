@@ -230,14 +230,14 @@ void Cluster::start_scrub(Duration interval) {
 void Cluster::set_unhealthy(bool is_unhealthy) {
   parts_->hosts.set_unhealthy(is_unhealthy);
   if (parts_->etcd) {
-    parts_->loop.spawn(parts_->membership->get_registration().write_state());
+    parts_->loop.spawn(parts_->membership->get_registration().write_health());
   }
 }
 
-void Cluster::set_slow_resource(std::string resource) {
-  parts_->hosts.set_slow_resource(std::move(resource));
+void Cluster::set_slow_resource(std::string resource, bool is_mild) {
+  parts_->hosts.set_slow_resource(std::move(resource), is_mild);
   if (parts_->etcd) {
-    parts_->loop.spawn(parts_->membership->get_registration().write_state());
+    parts_->loop.spawn(parts_->membership->get_registration().write_health());
   }
 }
 

@@ -46,8 +46,8 @@ class Cluster {
   void start_scrub(Duration interval);
   /// Announces a change of HostInfo::is_sick, in the background.
   void set_unhealthy(bool is_unhealthy);
-  /// Announces a change of HostInfo::slow_resource, in the background.
-  void set_slow_resource(std::string resource);
+  /// Announces a change of HostInfo::slow_resource or HostInfo::is_slowness_mild, in the background.
+  void set_slow_resource(std::string resource, bool is_mild = true);
   /// Announces that the host is draining. It still counts towards the fleet's size after it has left.
   Task<> begin_drain();
   /// Like begin_drain(), for a host that an operator takes out of the fleet.

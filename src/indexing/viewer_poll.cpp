@@ -15,8 +15,8 @@ std::set<HostId> list_possible_owners(const Membership& membership, const FilmSu
   std::set<HostId> hosts;
   // The second ranking has the impaired hosts, and those that own the film while no host of its profile is reachable.
   for (const std::vector<HostId>& ranking :
-       {rank_profile_hosts(membership, film.profile, film.id.value, candidate_count),
-        membership.rank_hosts(film.id.value, candidate_count)}) {
+       {rank_film_owners(membership, film.profile, film.id, candidate_count),
+        membership.rank_hosts(membership.get_summary().get_owner_key(film.id), candidate_count)}) {
     hosts.insert(ranking.begin(), ranking.end());
   }
   hosts.erase(membership.get_local_host().id);

@@ -105,6 +105,16 @@ SegmentSet PlayheadTable::list_positions(const RenditionId& rendition, TimePoint
   return positions;
 }
 
+std::optional<TimePoint> PlayheadTable::find_wait_start(const RenditionId& rendition, SegmentIndex index) const {
+  std::optional<TimePoint> start;
+  for (const auto& [key, group] : find_groups(rendition)) {
+    if (key.awaited.contains(index)) {
+      start = std::min(start.value_or(no_deadline), group.timings.begin()->stated_at);
+    }
+  }
+  return start;
+}
+
 std::vector<std::pair<ViewerKey, Playhead>> PlayheadTable::list_playheads(std::size_t limit) const {
   std::vector<std::pair<ViewerKey, Playhead>> playheads;
   for (const auto& [viewer, entry] : entries_ | std::views::take(limit)) {

@@ -30,6 +30,8 @@ class PlayheadTable {
   std::vector<SegmentDemand> list_demands(const RenditionId& rendition, const SegmentSet& saved) const;
   /// Returns the segments at which the playheads of `rendition` are.
   SegmentSet list_positions(const RenditionId& rendition, TimePoint now) const;
+  /// Returns since when a playhead of `rendition` has waited for segment `index`, if one does.
+  std::optional<TimePoint> find_wait_start(const RenditionId& rendition, SegmentIndex index) const;
   /// Returns at most `limit` playheads.
   std::vector<std::pair<ViewerKey, Playhead>> list_playheads(std::size_t limit) const;
 

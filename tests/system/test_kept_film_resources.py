@@ -67,9 +67,8 @@ def test_other_holder_overtakes_an_edge_whose_workers_hang(environment, tmp_path
     assert any(event["index"] in indexes for event in other_holder.list_events("segment_remuxed"))
 
 
-@mark_open_bug("a host whose load reply takes over 100 ms counts as having no encoder")
 def test_viewer_is_not_refused_beside_an_idle_distant_host(environment, tmp_path):
-    with guard_setup(), ExitStack() as stack:
+    with ExitStack() as stack:
         cluster = environment.start_cluster(0, CONFIG | {"encoder.cores": 4, "encoder.simulated_cost": "sleep"})
         relays = []
         for _ in range(2):

@@ -27,7 +27,7 @@ Json get_stream_result(const Json& line) {
 /// Returns the key that each write below `directory` also writes, so that its revision is that of the latest one.
 std::string get_marker_key(std::string_view directory) { return fmt::format("last-write/{}", directory); }
 
-/// Uses one endpoint until a request to it fails, and then moves all requests and watches to the next.
+/// Uses one endpoint until it fails, and then moves all requests and watches to the next.
 class EtcdClient : public Etcd {
  public:
   EtcdClient(EventLoop& loop, const EtcdOptions& options, std::uint64_t seed)
@@ -201,6 +201,10 @@ class EtcdClient : public Etcd {
       http_.close_idle_connections();
       open_session(session.endpoint_index + 1);
     }
+    return make_unavailable_error(session, cause);
+  }
+
+  Error make_unavailable_error(const Session& session, std::string_view cause) const {
     return {ErrorCode::catalogue_unavailable,
             fmt::format("etcd at {} is unavailable: {}", options_.endpoints[session.endpoint_index], cause)};
   }
@@ -213,6 +217,9 @@ class EtcdClient : public Etcd {
       } catch (const EtcdFullError&) {
         throw;
       } catch (const std::exception& exception) {
+        if (is_etcd_request_refusal(exception.what())) {
+          throw make_unavailable_error(*session, exception.what());
+        }
         const Error error = fail_session(*session, exception.what());
         if (attempt_count >= options_.endpoints.size()) {
           throw Error(error);

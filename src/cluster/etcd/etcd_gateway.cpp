@@ -7,6 +7,13 @@ EtcdFullError::EtcdFullError()
             "etcd's database has reached its --quota-backend-bytes; raise that or compact and defragment etcd, then "
             "run `etcdctl alarm disarm`") {}
 
+bool is_etcd_request_refusal(std::string_view message) {
+  constexpr std::array reasons{"etcdserver: too many requests", "etcdserver: requested lease not found",
+                               "etcdserver: permission denied", "etcdserver: request is too large"};
+  return std::ranges::any_of(reasons,
+                             [message](const char* reason) { return message.find(reason) != std::string_view::npos; });
+}
+
 HttpRequest make_etcd_request(std::string_view endpoint, std::string_view path, const Json& body,
                               const std::string& token) {
   // With this header, a member that is cut off from the leader refuses requests and ends its watches.

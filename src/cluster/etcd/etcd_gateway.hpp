@@ -12,6 +12,10 @@ class EtcdFullError : public Error {
   EtcdFullError();
 };
 
+/// Returns whether `message` is a working member's refusal of one request, which another member would repeat or which
+/// a failover would add load to.
+bool is_etcd_request_refusal(std::string_view message);
+
 /// Returns a request to the JSON gateway at `endpoint`. `token` may be empty.
 HttpRequest make_etcd_request(std::string_view endpoint, std::string_view path, const Json& body,
                               const std::string& token = {});

@@ -301,8 +301,11 @@ void HostDirectory::set_unhealthy(bool is_unhealthy) {
   update_local_host([is_unhealthy](HostInfo& host) { host.is_sick = is_unhealthy; });
 }
 
-void HostDirectory::set_slow_resource(std::string resource) {
-  update_local_host([&resource](HostInfo& host) { host.slow_resource = std::move(resource); });
+void HostDirectory::set_slow_resource(std::string resource, bool is_mild) {
+  update_local_host([&](HostInfo& host) {
+    host.is_slowness_mild = is_mild && !resource.empty();
+    host.slow_resource = std::move(resource);
+  });
 }
 
 void HostDirectory::hold_hosts(const std::vector<SiteOutages::HeldHost>& hosts) {
@@ -349,7 +352,7 @@ bool HostDirectory::may_be_owner(const FilmId& film) const {
   // A healthy host with this host's profile is a candidate for every film for which this one is.
   return !active_hosts_.is_outranked(
       get_summary().get_owner_key(film), rpc_.get_local_host(), 1, [this](const HostInfo& host) {
-        return host.profile == get_local_host().profile && !host.is_impaired() && is_usable(host);
+        return host.profile == get_local_host().profile && !host.is_severely_impaired() && is_usable(host);
       });
 }
 

@@ -58,7 +58,7 @@ class HostDirectory : public Membership {
   /// Sets HostInfo::is_new. Call it before the host registers.
   void mark_new() { local_host_.is_new = true; }
   void set_unhealthy(bool is_unhealthy);
-  void set_slow_resource(std::string resource);
+  void set_slow_resource(std::string resource, bool is_mild);
   /// Restores the hosts that an earlier process was holding.
   void hold_hosts(const std::vector<SiteOutages::HeldHost>& hosts);
   const std::map<HostId, SiteOutages::HeldHost>& get_held_hosts() const { return outages_.get_held_hosts(); }

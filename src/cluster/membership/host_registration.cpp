@@ -35,6 +35,12 @@ Task<> HostRegistration::start() {
 
 Task<> HostRegistration::write_state() {
   const Subscription lock = co_await mutex_.acquire();
+  is_written_ = is_roster_entry_written_ = false;
+  co_await renew_registration();
+}
+
+Task<> HostRegistration::write_health() {
+  const Subscription lock = co_await mutex_.acquire();
   is_written_ = false;
   co_await renew_registration();
 }
@@ -75,7 +81,7 @@ Task<> HostRegistration::renew_registration() {
     if (!lease_ || !co_await etcd_.renew_lease(*lease_)) {
       lease_loss_time_ = lease_ ? loop_.now() : lease_loss_time_;
       connected_since_.reset();
-      is_written_ = false;
+      is_written_ = is_roster_entry_written_ = false;
       lease_ = co_await etcd_.grant_lease(time_to_live_);
     }
     const HostInfo& host = hosts_.get_local_host();
@@ -84,6 +90,7 @@ Task<> HostRegistration::renew_registration() {
     // etcd renews a lease even for a client that may no longer use any key.
     if (is_written_ && (!is_connected() || loop_.now() >= last_key_check_time_ + key_check_interval)) {
       is_written_ = (co_await etcd_.read_key(get_host_key(host.id))).revision != 0;
+      is_roster_entry_written_ = is_written_;
       write_alarm_ = co_await etcd_.fetch_write_alarm();
       last_key_check_time_ = loop_.now();
     }
@@ -92,8 +99,10 @@ Task<> HostRegistration::renew_registration() {
       // Without it, the previous release takes this host for one of release 0.3.0, and moves no film to it.
       registration["supports_source_tags"] = true;
       co_await etcd_.write_key({get_host_key(host.id), dump_json(registration), *lease_});
-      co_await write_roster_entry_();
-      is_written_ = true;
+      if (!is_roster_entry_written_) {
+        co_await write_roster_entry_();
+      }
+      is_written_ = is_roster_entry_written_ = true;
     }
   } catch (const std::exception& exception) {
     record_failure(exception.what());

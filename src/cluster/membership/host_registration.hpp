@@ -16,6 +16,8 @@ class HostRegistration {
   Task<> start();
   /// Makes one attempt to write the host's current state. After a failure, the next renewal writes it.
   Task<> write_state();
+  /// The same for a change that does not concern the roster, whose entry every host would have to receive again.
+  Task<> write_health();
   Task<> revoke();
 
   bool is_connected() const { return connected_since_.has_value(); }
@@ -43,6 +45,7 @@ class HostRegistration {
   Semaphore mutex_;
   std::optional<Etcd::LeaseId> lease_;
   bool is_written_ = false;
+  bool is_roster_entry_written_ = false;
   bool is_revoked_ = false;
   std::string failure_;
   std::string write_alarm_;

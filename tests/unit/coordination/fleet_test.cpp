@@ -421,7 +421,7 @@ TEST_F(FleetTest, RunsOfAFilmThatIsHandedBackAreLoggedWithTheCauseTakeover) {
   const double open_count = count_created_runs("open");
   for (const char* slow_resource : {"cpu", ""}) {
     const double takeover_count = count_created_runs("takeover");
-    cluster.get_host(owner).cluster.set_slow_resource(slow_resource);
+    cluster.get_host(owner).cluster.set_slow_resource(slow_resource, false);
     advance_time(20s);
     EXPECT_GT(count_created_runs("takeover"), takeover_count);
   }

@@ -17,7 +17,8 @@ TEST(OwnershipTest, QuickCheckExcludesMostFilmsAndNeverAnOwnedOne) {
                     .profile = ProfileId(std::to_string(random() % 2)),
                     .is_draining = random() % 5 == 0,
                     .is_sick = random() % 5 == 0,
-                    .slow_resource = random() % 5 == 0 ? "disk" : ""};
+                    .slow_resource = random() % 5 == 0 ? "disk" : "",
+                    .is_slowness_mild = random() % 2 == 0};
   };
   int owned_count = 0;
   int excluded_count = 0;

@@ -1,8 +1,6 @@
 // The waits and the placement of a fleet in three sites. tests/system/test_sites.py has the same faults with real
 // processes, whose timing depends on the machine's load.
 
-#include <gtest/gtest-spi.h>
-
 #include "cluster/membership/change_follower.hpp"
 #include "coordination_test.hpp"
 #include "core/metrics.hpp"
@@ -95,7 +93,7 @@ TEST_P(SiteFaultTest, NoRunMovesWhenEtcdRevokesTheLeasesOfTheOtherSites) {
 }
 
 TEST_P(SiteFaultTest, SeeksEndInTimeWhileOneHostIsSlowAndOthersRestart) {
-  cluster.get_host((GetParam() + 2) % site_count).cluster.set_slow_resource("disk");
+  cluster.get_host((GetParam() + 2) % site_count).cluster.set_slow_resource("disk", false);
   for (int number = GetParam(); number < host_count; number += site_count) {
     drain_host(number);
     kill_host(number);
@@ -108,7 +106,6 @@ TEST_P(SiteFaultTest, SeeksEndInTimeWhileOneHostIsSlowAndOthersRestart) {
 
 INSTANTIATE_TEST_SUITE_P(Sites, SiteFaultTest, testing::Range(0, site_count));
 
-// An expected failure; see the README's known issues.
 TEST_F(CoordinationTest, HostThatIsNoLongerSlowTakesItsFilmBackWithoutReplacingItsRuns) {
   start_hosts(4);
   const int owner = find_owner();
@@ -120,7 +117,7 @@ TEST_F(CoordinationTest, HostThatIsNoLongerSlowTakesItsFilmBackWithoutReplacingI
   cluster.get_host(owner).cluster.set_slow_resource("");
   advance_time(30s);
   EXPECT_THAT(viewers, Each(is_playing_without_stalls()));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_placement_changes(), change_count), "change_count");
+  EXPECT_EQ(count_placement_changes(), change_count);
 }
 
 }  // namespace

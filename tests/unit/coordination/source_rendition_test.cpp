@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "coordination/protocol.hpp"
 #include "coordination_test.hpp"
 
 namespace playhead {
@@ -252,6 +253,44 @@ TEST_F(SourceRenditionTest, AudioOfAKeptFilmDoesNotWaitForAnotherViewersRefusedT
   ASSERT_THAT(refused.refusals, Contains(has_error_code(ErrorCode::over_capacity)));
   const SegmentKey key = make_key("audio-0", 1500);
   EXPECT_EQ(cluster.run_task(0, client.wait_for_segment(key, no_deadline, {})), make_test_bytes(key));
+}
+
+TEST_F(SourceRenditionTest, AwaitedSegmentOfAKeptFilmOvertakesPolledReadAhead) {
+  is_library_complete = true;
+  start_hosts(1);
+  Catalogue& catalogue = cluster.get_host(0).catalogue;
+  FilmRecord record = *catalogue.find_film(FilmId("film"));
+  record.was_kept = true;
+  cluster.run_task(0, catalogue.update_film(record, {}));
+  OwnerClient& client = get_host(0).coordination.get_owner_client();
+  for (int index = 0; index < 12; ++index) {
+    start_task(get_host(0).loop, client.wait_for_segment(make_key("source", 10 * index), no_deadline, {}));
+  }
+  advance_time(5ms);
+  start_task(get_host(0).loop, client.wait_for_segment(make_key("source", 1500), no_deadline, {}));
+  client.set_playhead(
+      FilmId("film"), ViewerKey("source"),
+      {{.generation = first_generation, .position_s = 3000, .rendition = source_rendition}, get_host(0).loop.now()});
+  advance_time(2s);
+  const std::vector<std::int64_t> indexes = list_remuxed_indexes();
+  ASSERT_THAT(indexes, testing::SizeIs(13));
+  EXPECT_LT(std::ranges::find(indexes, 1500) - indexes.begin(), 6);
+}
+
+TEST_F(SourceRenditionTest, HandoverCancelsNoJobThatTheNewOwnerHasBegun) {
+  start_hosts(3);
+  read_latency = 1s;
+  const int owner = find_owner();
+  open_viewing(owner, 0, "source");
+  advance_time(500ms);
+  const TimePoint handover_time = cluster.time.now();
+  cluster.run_task(owner, cluster.get_host(owner).rpc->call(cluster.get_host_id(owner), adopt_runs_method,
+                                                            {FilmId("film"), {}, true}));
+  advance_time(5s);
+  const auto job =
+      std::ranges::find(encoders.remuxed_segments, make_key("source", 0), &EncoderWorld::BegunSegment::key);
+  ASSERT_NE(job, encoders.remuxed_segments.end());
+  EXPECT_LT(job->time, handover_time);
 }
 
 TEST_F(SourceRenditionTest, SeekPointQueryFindsSavedSegmentsAndSteersNothing) {

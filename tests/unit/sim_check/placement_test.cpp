@@ -525,23 +525,13 @@ TEST_F(PlacementTest, ATakeoverIsNoCauseWithoutAChangeOfOwner) {
   EXPECT_THAT(count_violations(), IsEmpty());
 }
 
-TEST_F(PlacementTest, ARecoveryExcusesATakeoverOnlyIfTheSlownessPrecededTheWorkload) {
+TEST_F(PlacementTest, ARecoveryFromSlownessExcusesNoTakeover) {
   add_event(0, "ownership_started");
-  add_event(2, "host_slow", {{"host_index", 1}, {"resource", "cpu"}});
-  add_event(-1, "host_slow", {{"host_index", 2}, {"resource", "cpu"}});
+  add_event(-1, "host_slow", {{"host_index", 1}, {"resource", "cpu"}});
   add_event(19, "host_no_longer_slow", {{"host_index", 1}});
-  add_event(19, "host_no_longer_slow", {{"host_index", 2}});
   add_event(20, "ownership_started", {{"host_index", 1}});
   add_placement(20.1, {{"cause", "takeover"}, {"run_id", "c"}, {"host_index", 1}});
   expect_violation("the logged cause did not occur");
-
-  add_event(-1, "host_slow", {{"host_index", 1}, {"resource", "cpu"}});
-  EXPECT_THAT(count_violations(), IsEmpty());
-
-  add_placement(20.2, {{"cause", "open"}, {"run_id", "d"}, {"host_index", 1}});
-  add_event(49, "host_no_longer_slow", {{"host_index", 1}});
-  add_placement(50, {{"cause", "takeover"}, {"run_id", "e"}, {"host_index", 1}});
-  EXPECT_EQ(count_violations(), (Violations{{"placement_changed", 2}}));
 }
 
 TEST_F(FaultScopeTest, AReportOfSlownessWithoutAFaultIsNoCause) {

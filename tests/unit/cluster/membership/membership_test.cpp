@@ -1,4 +1,5 @@
 #include "cluster/membership/change_follower.hpp"
+#include "cluster/membership/host_roster.hpp"
 #include "core/metrics.hpp"
 #include "support/power_loss_disk.hpp"
 #include "unit/cluster/test_fleet.hpp"
@@ -77,6 +78,34 @@ TEST_F(MembershipTest, DrainingHostIsNotRankedAndLeavesAtOnce) {
   run_task(2, get_host(2).cluster.leave());
   kill_host(2);
   EXPECT_TRUE(wait_for_host_count(2, 100ms));
+}
+
+TEST_F(MembershipTest, ChangeOfHealthRewritesNoRosterEntry) {
+  start_hosts(2);
+  const std::unique_ptr<Etcd> client = etcd.connect_client(get_host(0).loop);
+  const auto read_revision = [&] { return run_task(0, client->read_key("roster/" + get_host_id(1).value)).revision; };
+  const std::int64_t revision = read_revision();
+  ASSERT_GT(revision, 0);
+  get_host(1).cluster.set_slow_resource("cpu");
+  get_host(1).cluster.set_unhealthy(true);
+  time.advance(1s);
+  EXPECT_TRUE(get_host(0).membership.get_hosts().at(get_host_id(1)).is_sick);
+  EXPECT_EQ(read_revision(), revision);
+}
+
+TEST_F(MembershipTest, CopiesAreComparedOnlyOnceChangesStopArriving) {
+  start_hosts(2);
+  const prometheus::Counter& comparisons = get_counter("playhead_rpc_calls_total", "Calls that this host has served.",
+                                                       {{"method", "replica.compare_roster"}});
+  const std::unique_ptr<Etcd> client = etcd.connect_client(get_host(0).loop);
+  const double initial_count = comparisons.Value();
+  for (int second = 1; second <= 90; ++second) {
+    run_task(0, client->write_key({"roster/former:1", dump_json(Register<HostState>{second, HostState::retired})}));
+    time.advance(1s);
+  }
+  EXPECT_EQ(comparisons.Value(), initial_count);
+  time.advance(5s);
+  EXPECT_GT(comparisons.Value(), initial_count);
 }
 
 TEST_F(MembershipTest, DetectsAPausedHostInAboutASecondAndItsReturn) {

@@ -12,17 +12,24 @@ using testing::IsEmpty;
 using testing::Pair;
 
 struct SlowHostTest : testing::Test, TestFleet {
+  SlowHostTest() { fleet_version = torrent_owner_fleet_version; }
   ~SlowHostTest() override { hosts.clear(); }
 
   void start_detectors(int count) {
     start_hosts(count);
     for (auto& [number, host] : hosts) {
       const auto probe_disk = [this, number, &loop = host.loop] { return loop.sleep_for(sync_times[number]); };
-      const auto announce = [this, &cluster = host.cluster](std::string resource) {
-        ++announcement_count;
-        cluster.set_slow_resource(std::move(resource));
+      const auto probe_cpu = [this, &loop = host.loop] {
+        const Future<double> fraction(loop);
+        fraction.set_value(core_fraction);
+        return fraction.get();
       };
-      detectors.try_emplace(number, host.loop, *host.rpc, host.cluster.get_host_directory(), probe_disk, announce)
+      const auto announce = [this, &cluster = host.cluster](std::string resource, bool is_mild) {
+        announcement_count += resource != cluster.get_membership().get_local_host().slow_resource ? 1 : 0;
+        cluster.set_slow_resource(std::move(resource), is_mild);
+      };
+      detectors
+          .try_emplace(number, host.loop, *host.rpc, host.cluster.get_host_directory(), probe_disk, probe_cpu, announce)
           .first->second.start();
     }
     time.advance(10s);
@@ -50,7 +57,17 @@ struct SlowHostTest : testing::Test, TestFleet {
     return resources;
   }
 
+  /// In the view of host 0.
+  std::vector<int> list_severely_slow_hosts() {
+    std::vector<int> numbers;
+    std::ranges::copy_if(std::views::keys(hosts), std::back_inserter(numbers), [this](int number) {
+      return get_host(0).membership.get_hosts().at(get_host_id(number)).is_severely_impaired();
+    });
+    return numbers;
+  }
+
   std::map<int, Duration> sync_times;
+  double core_fraction = 0.5;
   int announcement_count = 0;
   std::map<int, SlowHostDetector> detectors;
 };
@@ -84,6 +101,58 @@ TEST_F(SlowHostTest, ThreeHostsInThreeSitesFindTheOneWithTheSlowNetwork) {
   });
   time.advance(30s);
   EXPECT_THAT(list_slow_hosts(), ElementsAre(Pair(2, "network")));
+}
+
+TEST_F(SlowHostTest, SlownessIsSevereOnlyAtAHighLatencyOrALowShareOfACore) {
+  start_detectors(15);
+  const auto set_network_delay = [this](Duration delay) {
+    network.set_added_delay([this, delay](const HostId& sender, const HostId& receiver) {
+      return sender == get_host_id(5) || receiver == get_host_id(5) ? delay : Duration();
+    });
+  };
+  sync_times[3] = 500ms;
+  set_network_delay(40ms);
+  throttle_hosts({7}, 15s);
+  EXPECT_THAT(list_slow_hosts(), testing::SizeIs(3));
+  EXPECT_THAT(list_severely_slow_hosts(), IsEmpty());
+
+  sync_times[3] = 2s;
+  set_network_delay(100ms);
+  core_fraction = 0.05;
+  throttle_hosts({7}, 15s);
+  EXPECT_THAT(list_severely_slow_hosts(), ElementsAre(3, 5, 7));
+}
+
+TEST_F(SlowHostTest, SeverelySlowHostStepsAsideInPlaceOfAMildlySlowOne) {
+  start_detectors(5);
+  sync_times[1] = 500ms;
+  time.advance(15s);
+  ASSERT_THAT(list_slow_hosts(), ElementsAre(Pair(1, "disk")));
+  sync_times[2] = 2s;
+  time.advance(20s);
+  EXPECT_THAT(list_slow_hosts(), ElementsAre(Pair(2, "disk")));
+}
+
+TEST_F(SlowHostTest, NoSlownessIsMildWhileAHostOfAnEarlierReleaseIsRegistered) {
+  start_detectors(5);
+  sync_times[1] = 500ms;
+  time.advance(15s);
+  EXPECT_THAT(list_severely_slow_hosts(), IsEmpty());
+  fleet_version = current_fleet_version;
+  start_host(5);
+  time.advance(2s);
+  EXPECT_THAT(list_severely_slow_hosts(), ElementsAre(1));
+}
+
+TEST_F(SlowHostTest, DistanceOfASmallSiteIsNoSlowness) {
+  site_count = 3;
+  set_site_round_trip(*this, 30ms);
+  start_detectors(12);
+  for (const int number : {2, 5, 8}) {
+    time.set_paused(get_host(number).loop, true);
+    time.advance(30s);
+  }
+  EXPECT_EQ(announcement_count, 0);
 }
 
 TEST_F(SlowHostTest, AnOverloadOfAllHostsEjectsNone) {
@@ -142,6 +211,11 @@ TEST_F(SlowHostTest, APauseAndAPartitionAreNoSlowness) {
   set_isolated(2, false);
   time.advance(30s);
   EXPECT_EQ(announcement_count, 0);
+}
+
+TEST(CpuProbeTest, ReturnsAFractionOfOneCore) {
+  EventLoop loop;
+  EXPECT_THAT(run_until_complete(loop, make_cpu_probe(loop)()), testing::AllOf(testing::Gt(0), testing::Lt(1.05)));
 }
 
 TEST(DiskProbeTest, LastsAsLongAsARead) {
