@@ -31,7 +31,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [The control plane of 3,000 hosts and 20,000 films](control-plane-scale.md)
 - [Sites and racks](failure-domains.md)
 - [Slow hosts](slow-hosts.md)
-- [Retry storms](retry-storms.md)
+- [Retry storms](retry-storms.md), and [when a transfer is hedged](hedging.md)
 - [Shedding new viewers](load-shedding.md)
 - [Telling a sick host from a damaged film](sick-hosts.md)
 - [Segment homes](segment-homes.md)

@@ -170,4 +170,4 @@ An open with a tolerance took 289 ms at p50 (83). In the two that were traced, 2
 ### What breaks first
 
 With 30 scaled hosts on four busy cores and 11 of them killed, the two remaining holders of the top film did not refuse, because their backlog stayed under 256 jobs. Their calls timed out after 3 s instead, and a seek
-took 8.9 s. A limit on the age of the backlog would send the edges to saved segments sooner. It was not built.
+took 8.9 s. A limit on the age of the backlog would send the edges to saved segments sooner. It was [built later](hedging.md#a-holders-refusal).

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "core/failure_policy.hpp"
 #include "core/file.hpp"
 #include "core/log.hpp"
 
@@ -39,7 +40,7 @@ bool RestoreDetector::replace_marker() const {
     files_.write_json(marker_name, read_file_identity(temporary_path));
     return true;
   } catch (const std::exception& error) {
-    log_debug("restore_marker_not_written", {{"reason", error.what()}});
+    report_routine_failure("restore_marker_not_written", error);
     return false;
   }
 }

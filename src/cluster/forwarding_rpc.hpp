@@ -12,6 +12,9 @@ class ForwardingRpc : public Rpc {
   const HostId& get_local_host() const override { return rpc_.get_local_host(); }
   EventLoop& get_loop() const override { return rpc_.get_loop(); }
   TimePoint get_last_reply_time(const HostId& host) const override { return rpc_.get_last_reply_time(host); }
+  TimePoint get_last_receive_time(const HostId& host, TrafficClass traffic) const override {
+    return rpc_.get_last_receive_time(host, traffic);
+  }
   void register_untyped_method(const std::string& method, Handler handler) override {
     rpc_.register_untyped_method(method, std::move(handler));
   }

@@ -5,6 +5,7 @@
 
 #include <boost/endian/buffers.hpp>
 
+#include "core/failure_policy.hpp"
 #include "core/hash.hpp"
 #include "core/scope_exit.hpp"
 
@@ -204,7 +205,7 @@ Task<> ShardedMap::save_urgent_shards() {
       co_await save_shard(urgent_shards_.extract(urgent_shards_.begin()).value());
     }
   } catch (const std::exception& exception) {
-    log_debug("catalogue_snapshot_failed", {{"reason", exception.what()}});
+    report_routine_failure("catalogue_snapshot_failed", exception);
   }
   is_saving_urgent_shards_ = false;
 }

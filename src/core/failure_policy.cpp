@@ -4,6 +4,7 @@
 #include <new>
 
 #include "core/error.hpp"
+#include "core/event_loop.hpp"
 #include "core/log.hpp"
 #include "core/metrics.hpp"
 
@@ -41,6 +42,27 @@ void report_failure(std::string_view event, const std::exception& exception, Jso
   const Error error = Error::from_exception(exception);
   fields.update({{"cause", error.to_json()}, {"origin", get_origin_name(error.get_origin())}});
   log_warning(event, fields);
+}
+
+void report_routine_failure(std::string_view event, const std::exception& exception, Json fields) {
+  if (is_defect(exception)) {
+    report_failure(event, exception, std::move(fields));
+    return;
+  }
+  fields["reason"] = exception.what();
+  log_debug(event, fields);
+}
+
+void report_dropped_failure(const std::exception_ptr& failure) noexcept {
+  try {
+    std::rethrow_exception(failure);
+  } catch (const LoopShutdown&) {
+    return;
+  } catch (const std::exception& exception) {
+    if (is_defect(exception)) {
+      report_failure("failure_dropped", exception);
+    }
+  }
 }
 
 }  // namespace playhead

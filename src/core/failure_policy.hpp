@@ -20,4 +20,10 @@ std::int64_t get_defect_count();
 /// Logs `exception` as `event`, with its code and origin, or reports it as a defect.
 void report_failure(std::string_view event, const std::exception& exception, Json fields = Json::object());
 
+/// Like report_failure(), for a failure that is routine unless it is a defect, so `event` has the level debug.
+void report_routine_failure(std::string_view event, const std::exception& exception, Json fields = Json::object());
+
+/// Reports `failure`, which nobody has read, if it is a defect.
+void report_dropped_failure(const std::exception_ptr& failure) noexcept;
+
 }  // namespace playhead

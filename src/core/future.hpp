@@ -8,6 +8,7 @@
 
 #include "core/error.hpp"
 #include "core/event_loop.hpp"
+#include "core/failure_policy.hpp"
 #include "core/scope_exit.hpp"
 
 namespace playhead {
@@ -37,10 +38,11 @@ class Condition {
 };
 
 /// A result that is set once, on the loop's thread, and that any number of tasks await. Copies share the result.
+/// A failure that is a defect, and that nobody has read, is reported when the last copy is destroyed.
 template <typename T = std::monostate>
 class Future {
  public:
-  explicit Future(EventLoop& loop) : state_(std::make_shared<State>(Condition(loop))) {}
+  explicit Future(EventLoop& loop) : state_(std::make_shared<State>(loop)) {}
 
   bool is_ready() const { return state_->value.has_value() || state_->failure; }
 
@@ -70,6 +72,7 @@ class Future {
   /// Like get(), without waiting. Throws ErrorCode::cancelled if the future is not ready.
   T get_result() const {
     if (state_->failure) {
+      state_->is_failure_read = true;
       std::rethrow_exception(state_->failure);
     }
     if (!state_->value) {
@@ -80,9 +83,19 @@ class Future {
 
  private:
   struct State {
+    explicit State(EventLoop& loop) : ready(loop) {}
+    State(const State&) = delete;
+    State& operator=(const State&) = delete;
+    ~State() {
+      if (failure && !is_failure_read) {
+        report_dropped_failure(failure);
+      }
+    }
+
     Condition ready;
     std::optional<T> value;
     std::exception_ptr failure;
+    bool is_failure_read = false;
   };
 
   static Task<T> await_result(Future future, TimePoint deadline, std::stop_token stop) {

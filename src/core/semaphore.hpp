@@ -1,6 +1,6 @@
 #pragma once
 
-#include <deque>
+#include <list>
 
 #include "core/future.hpp"
 
@@ -11,10 +11,22 @@ class Semaphore {
  public:
   Semaphore(EventLoop& loop, std::size_t permit_count) : loop_(&loop), free_permit_count_(permit_count) {}
 
-  /// The permit is held until the result is destroyed.
-  Task<Subscription> acquire() {
+  /// The permit is held until the result is destroyed. Throws like Future::get() if the caller has to wait, and then
+  /// takes no permit.
+  Task<Subscription> acquire(TimePoint deadline = no_deadline, std::stop_token stop = {}) {
     if (free_permit_count_ == 0) {
-      co_await waiters_.emplace_back(*loop_).get();
+      const Future<> granted(*loop_);
+      const auto waiter = waiters_.insert(waiters_.end(), granted);
+      try {
+        co_await granted.get(deadline, std::move(stop));
+      } catch (const Error&) {
+        if (granted.is_ready()) {
+          release();
+        } else {
+          waiters_.erase(waiter);
+        }
+        throw;
+      }
     } else {
       --free_permit_count_;
     }
@@ -33,7 +45,7 @@ class Semaphore {
 
   EventLoop* loop_;
   std::size_t free_permit_count_;
-  std::deque<Future<>> waiters_;
+  std::list<Future<>> waiters_;
 };
 
 }  // namespace playhead

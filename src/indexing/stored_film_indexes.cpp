@@ -82,8 +82,11 @@ Task<std::shared_ptr<const MediaIndex>> StoredFilmIndexes::fetch_media_index(Seg
 }
 
 Task<Bytes> StoredFilmIndexes::fetch_object(SegmentKey key, std::stop_token stop) {
-  if (auto bytes = co_await segments_.fetch(key, {})) {
-    co_return std::move(*bytes);
+  // The first fetch may use a relay, and does not wait for a slow replica once another has reported a miss.
+  for (const bool is_exhaustive : {false, true}) {
+    if (auto bytes = co_await segments_.fetch(key, {.is_exhaustive = is_exhaustive})) {
+      co_return std::move(*bytes);
+    }
   }
   const HostId owner = find_film_owner(membership_, *co_await fetch_record(key.track.film));
   const RpcCallOptions options{.timeout = rebuild_timeout, .stop = std::move(stop), .traffic = TrafficClass::bulk};
@@ -92,7 +95,7 @@ Task<Bytes> StoredFilmIndexes::fetch_object(SegmentKey key, std::stop_token stop
 
 Task<Bytes> StoredFilmIndexes::handle_rebuild(SegmentKey key, RpcContext context) {
   // The replica hosts may only lack their copy of an object that this host has just published.
-  if (auto bytes = co_await segments_.fetch(key, {})) {
+  if (auto bytes = co_await segments_.fetch(key, {.is_exhaustive = true})) {
     co_return std::move(*bytes);
   }
   const auto record = co_await fetch_record(key.track.film);

@@ -72,6 +72,9 @@ Task<JobExecution::Outcome> JobExecution::execute() {
     result_.saved.set_value(omitted);
     count_job(is_encoder_job_, request_, omitted ? "saved" : "discarded");
   } catch (const std::exception& failure) {
+    if (is_defect(failure)) {
+      report_failure("job_failed", failure, {{"key", request_.key}});
+    }
     const Error error = Error::from_exception(failure);
     result_.encoded.set_error(error);
     result_.saved.set_error(error);

@@ -43,14 +43,18 @@ class RemuxService {
   struct PendingJob {
     Future<RenditionBytes> outputs;
     bool is_viewer_waiting = false;
+    TimePoint request_time;
     Subscription cancellation;
   };
 
   Task<UnsavedSegmentPart> handle_request(UnsavedSegmentRequest request, RpcContext context);
-  Task<Bytes> make_segment(const UnsavedSegmentRequest& request, const RpcContext& context);
+  Task<Bytes> make_segment(const FilmRecord& film, const UnsavedSegmentRequest& request, const RpcContext& context);
+  /// Throws ErrorCode::over_capacity if a further job would wait too long.
+  void check_backlog(bool is_viewer_waiting, bool is_remote) const;
   /// Throws ErrorCode::over_capacity if other hosts take more of the film than `film_bits_per_second_`. The request for
-  /// a segment's end pays for all of it.
-  void charge_link(const FilmRecord& film, const UnsavedSegmentRequest& request);
+  /// a segment's end pays for all of it. Returns the charge, which refund_link() takes if no bytes are sent.
+  Duration charge_link(const FilmRecord& film, const UnsavedSegmentRequest& request);
+  void refund_link(const FilmId& film, Duration charge);
   /// A video job also makes the copied audio that viewers play, because that lies among the same source bytes.
   std::shared_ptr<PendingJob> start_job(const FilmRecord& film, const UnsavedSegmentRequest& request);
   /// `keys` are those of `job` and its companions.

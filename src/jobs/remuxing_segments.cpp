@@ -1,8 +1,5 @@
 #include "jobs/remuxing_segments.hpp"
 
-#include "cluster/hedged_search.hpp"
-#include "cluster/membership/rendezvous.hpp"
-#include "coordination/ownership.hpp"
 #include "core/hash.hpp"
 #include "core/log.hpp"
 #include "core/track_profile.hpp"
@@ -11,8 +8,11 @@ namespace playhead {
 namespace {
 
 constexpr Duration request_timeout = 3s;
+constexpr Duration unsaved_transfer_timeout = 10s;
 /// A segment takes milliseconds, and a worker that must first open the film about a tenth of a second.
 constexpr Duration hedge_delay = 400ms;
+/// A hedge of this host's own job opens the film in a second worker, and takes of that holder's link.
+constexpr Duration local_hedge_delay = 1s;
 constexpr Duration received_segment_lifetime = 10s;
 constexpr Duration refusal_lifetime = 10s;
 constexpr Duration demotion_lifetime = 30s;
@@ -29,7 +29,10 @@ RemuxingSegments::RemuxingSegments(Rpc& rpc, Membership& membership, Catalogue& 
       catalogue_(catalogue),
       sources_(sources),
       saved_(saved),
+      hedging_(rpc),
       refused_films_(rpc.get_loop(), refusal_lifetime),
+      refused_segments_(rpc.get_loop(), refusal_lifetime),
+      failing_films_(rpc.get_loop(), refusal_lifetime),
       demoted_hosts_(rpc.get_loop(), demotion_lifetime),
       received_segments_(rpc.get_loop(), received_segment_bytes, received_segment_lifetime) {}
 
@@ -38,17 +41,34 @@ Task<std::optional<Bytes>> RemuxingSegments::fetch(SegmentKey key, FetchOptions 
     if (std::optional<Bytes> segment = received_segments_.find(key)) {
       co_return segment;
     }
-    std::vector<SearchAttempt<Bytes>> attempts;
-    for (const HostId& host : list_remux_hosts(key)) {
-      attempts.emplace_back(
-          std::bind_front(&RemuxingSegments::request_segment, this, host, attempts.empty(), key, options));
-    }
-    if (auto segment = co_await search_with_hedging(rpc_.get_loop(), std::move(attempts), hedge_delay)) {
+    if (std::optional<Bytes> segment = co_await request_from_holders(key, options)) {
       co_return segment;
     }
-    refused_films_.insert(key.track.film);
   }
   co_return co_await saved_.fetch(std::move(key), std::move(options));
+}
+
+Task<std::optional<Bytes>> RemuxingSegments::request_from_holders(SegmentKey key, FetchOptions options) {
+  const FilmId& film = key.track.film;
+  // Concurrent rounds fail from one cause, so they count once.
+  const bool follows_failure = failing_films_.contains(film);
+  const auto round = std::make_shared<Round>(key, options, list_remux_hosts(key));
+  std::vector<HostAttempt<Bytes>> attempts;
+  for (const HostId& host : round->hosts) {
+    attempts.emplace_back(host, std::bind_front(&RemuxingSegments::request_segment, this, host, round));
+  }
+  const bool is_local = !round->hosts.empty() && round->hosts.front() == rpc_.get_local_host();
+  std::optional<Bytes> segment = co_await hedging_.search_hosts(
+      std::move(attempts), {.min_delay = is_local ? local_hedge_delay : hedge_delay, .stop = options.stop});
+  if (segment) {
+    failing_films_.erase(film);
+  } else if (round->is_over_capacity || follows_failure || round->hosts.empty()) {
+    refused_films_.insert(film);
+  } else {
+    failing_films_.insert(film);
+    refused_segments_.insert(key);
+  }
+  co_return segment;
 }
 
 Task<> RemuxingSegments::prefetch(SegmentKey key) {
@@ -60,12 +80,8 @@ Task<> RemuxingSegments::prefetch(SegmentKey key) {
 bool RemuxingSegments::should_request(const SegmentKey& key) const {
   const auto film = catalogue_.find_film(key.track.film);
   return film && key.index != init_segment_index && film->get_track_profile() == key.track.profile &&
-         is_made_on_request(*film, key.track.rendition) && !refused_films_.contains(key.track.film);
-}
-
-bool RemuxingSegments::is_owner_impaired(const FilmId& film) const {
-  const auto summary = catalogue_.find_summary(film);
-  return summary && membership_.get_hosts().at(find_film_owner(membership_, *summary)).is_impaired();
+         is_made_on_request(*film, key.track.rendition) && !refused_films_.contains(key.track.film) &&
+         !refused_segments_.contains(key);
 }
 
 std::vector<HostId> RemuxingSegments::list_remux_hosts(const SegmentKey& key) {
@@ -73,26 +89,27 @@ std::vector<HostId> RemuxingSegments::list_remux_hosts(const SegmentKey& key) {
   const ProfileId profile = get_encoder_profile(key.track.profile);
   std::erase_if(hosts, [&](const HostId& host) {
     const auto entry = membership_.get_hosts().find(host);
-    // Without a healthy host, the owner would be no better, and needs the disk space that a holder does not.
-    return entry == membership_.get_hosts().end() || entry->second.profile != profile ||
-           (entry->second.is_impaired() && !is_owner_impaired(key.track.film));
+    return entry == membership_.get_hosts().end() || entry->second.profile != profile;
   });
   // An edge stays with one host, whose workers have the film open. The edges spread a film's viewers over its holders.
   if (!hosts.empty()) {
     const std::size_t first = compute_checksum(key.track.film.value + rpc_.get_local_host().value) % hosts.size();
     std::ranges::rotate(hosts, hosts.begin() + static_cast<std::ptrdiff_t>(first));
   }
-  std::vector<HostId> ranked;
-  std::vector<HostId> demoted;
-  for (const HostId& host : membership_.sort_by_proximity(std::move(hosts))) {
-    (demoted_hosts_.contains({key.track.film, host}) ? demoted : ranked).push_back(host);
+  std::multimap<std::pair<bool, bool>, HostId> hosts_by_penalty;
+  for (const HostId& host : membership_.sort_by_proximity(hosts)) {
+    hosts_by_penalty.emplace(
+        std::pair(membership_.get_hosts().at(host).is_impaired(), demoted_hosts_.contains({key.track.film, host})),
+        host);
   }
-  ranked.insert(ranked.end(), demoted.begin(), demoted.end());
-  return ranked;
+  std::ranges::move(std::views::values(hosts_by_penalty), hosts.begin());
+  return hosts;
 }
 
-Task<std::optional<Bytes>> RemuxingSegments::request_segment(HostId host, bool is_first_host, SegmentKey key,
-                                                             FetchOptions options, std::stop_token stop) {
+Task<std::optional<Bytes>> RemuxingSegments::request_segment(HostId host, std::shared_ptr<Round> round,
+                                                             std::stop_token stop) {
+  const SegmentKey& key = round->key;
+  const FetchOptions& options = round->options;
   const bool is_remote = host != rpc_.get_local_host();
   const auto film = is_remote && options.on_head ? catalogue_.find_film(key.track.film) : nullptr;
   try {
@@ -105,10 +122,21 @@ Task<std::optional<Bytes>> RemuxingSegments::request_segment(HostId host, bool i
     if (is_remote) {
       received_segments_.insert(key, segment, segment.size());
     }
+    round->has_succeeded = true;
     co_return segment;
   } catch (const Error& error) {
-    if (is_first_host) {
+    if (options.stop.stop_requested() && !round->has_succeeded) {
+      co_return std::nullopt;
+    }
+    round->is_over_capacity |= error.get_code() == ErrorCode::over_capacity;
+    if (host == round->hosts.front()) {
       demoted_hosts_.insert({key.track.film, host});
+    }
+    // A host that another has overtaken may be lost, and would then delay the first request for each further film.
+    if (is_remote && error.get_code() == ErrorCode::cancelled && host == round->hosts.front()) {
+      membership_.report_failure(host);
+    } else if (is_remote) {
+      membership_.report_call_error(host, error);
     }
     log_debug("unsaved_segment_refused", {{"key", key}, {"host", host}, {"cause", error.to_json()}});
   }
@@ -141,7 +169,10 @@ Task<Bytes> RemuxingSegments::request_in_parts(HostId host, SegmentKey key, cons
 Task<UnsavedSegmentPart> RemuxingSegments::request_part(HostId host, UnsavedSegmentRequest request,
                                                         std::stop_token stop) {
   return rpc_.call(std::move(host), make_unsaved_segment_method, std::move(request),
-                   {request_timeout, std::move(stop), TrafficClass::bulk});
+                   {.timeout = request_timeout,
+                    .stop = std::move(stop),
+                    .traffic = TrafficClass::bulk,
+                    .transfer_timeout = unsaved_transfer_timeout});
 }
 
 }  // namespace playhead

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "catalogue/catalogue.hpp"
+#include "cluster/hedging_policy.hpp"
 #include "cluster/membership.hpp"
 #include "core/expiring_cache.hpp"
 #include "core/expiring_set.hpp"
@@ -14,9 +15,10 @@ namespace playhead {
 /// The segments that an edge can serve without a plan: the saved ones, and those that a host with a copy of the film
 /// makes on request (see RemuxService).
 ///
-/// After those hosts have refused or failed, the film's segments count as unsaved for a while. Its owner then has them
-/// made and saved, and so the same mechanism serves a film that is too popular for its holders, a lost copy, a move to
-/// another profile and the diagnosis of damage.
+/// A segment that none of those hosts has made counts as unsaved for a while. So do all of the film's segments if a
+/// host lacked the capacity, or after two such failures in a row. Its owner then has them made and saved, and so the
+/// same mechanism serves a film that is too popular for its holders, a lost copy, a move to another profile and the
+/// diagnosis of damage.
 class RemuxingSegments final : public SegmentService {
  public:
   RemuxingSegments(Rpc& rpc, Membership& membership, Catalogue& catalogue, FilmSourceManager& sources,
@@ -41,12 +43,20 @@ class RemuxingSegments final : public SegmentService {
   }
 
  private:
-  bool is_owner_impaired(const FilmId& film) const;
+  /// What the requests for one segment to the film's holders share.
+  struct Round {
+    SegmentKey key;
+    FetchOptions options;
+    std::vector<HostId> hosts;
+    bool is_over_capacity = false;
+    bool has_succeeded = false;
+  };
+
+  Task<std::optional<Bytes>> request_from_holders(SegmentKey key, FetchOptions options);
   bool should_request(const SegmentKey& key) const;
   /// Returns the hosts that can make `key`, the best first.
   std::vector<HostId> list_remux_hosts(const SegmentKey& key);
-  Task<std::optional<Bytes>> request_segment(HostId host, bool is_first_host, SegmentKey key, FetchOptions options,
-                                             std::stop_token stop);
+  Task<std::optional<Bytes>> request_segment(HostId host, std::shared_ptr<Round> round, std::stop_token stop);
   /// Requests the head and the rest of a segment at the same time, so that the caller can send the head meanwhile.
   Task<Bytes> request_in_parts(HostId host, SegmentKey key, const FetchOptions& options, std::stop_token stop);
   Task<UnsavedSegmentPart> request_part(HostId host, UnsavedSegmentRequest request, std::stop_token stop);
@@ -56,7 +66,11 @@ class RemuxingSegments final : public SegmentService {
   Catalogue& catalogue_;
   FilmSourceManager& sources_;
   SegmentService& saved_;
+  HedgingPolicy hedging_;
   ExpiringSet<FilmId> refused_films_;
+  ExpiringSet<SegmentKey> refused_segments_;
+  /// The films whose latest round has failed.
+  ExpiringSet<FilmId> failing_films_;
   /// The hosts that were asked first for a film, and refused or were overtaken. They are asked last for a while.
   ExpiringSet<std::pair<FilmId, HostId>> demoted_hosts_;
   /// Those of other hosts, for viewers who watch together and for the responses that read a segment twice.

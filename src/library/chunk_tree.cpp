@@ -1,6 +1,5 @@
 #include "library/chunk_tree.hpp"
 
-#include "cluster/hedged_search.hpp"
 #include "cluster/relay_selection.hpp"
 #include "library/library_protocol.hpp"
 
@@ -14,15 +13,23 @@ constexpr Duration popular_film_lifetime = 20s;
 constexpr std::size_t hosts_per_group = 32;
 constexpr std::size_t relayed_chunk_count = 16;
 constexpr Duration call_timeout = 10s;
+constexpr Duration chunk_transfer_timeout = 30s;
 constexpr Duration holder_hedge_delay = 300ms;
 /// A relay may be sending the chunk to its whole group.
 constexpr Duration relay_hedge_delay = 1s;
+
+RpcCallOptions make_chunk_call_options(TrafficClass traffic, std::stop_token stop) {
+  return {
+      .timeout = call_timeout, .stop = std::move(stop), .traffic = traffic, .transfer_timeout = chunk_transfer_timeout};
+}
 
 }  // namespace
 
 ChunkTree::ChunkTree(const LibraryContext& context, SourceStore& store)
     : context_(context),
       store_(store),
+      holder_hedging_(context.rpc),
+      relay_hedging_(context.rpc),
       popular_films_(context.loop, popular_film_lifetime),
       demands_(tracked_chunk_count),
       relayed_chunks_(context.loop, relayed_chunk_count, demand_window) {
@@ -42,12 +49,12 @@ Task<OptionalSegment> ChunkTree::read_chunk(SegmentKey key, std::vector<Holder> 
   std::ranges::transform(holders, std::back_inserter(request.holders), &Holder::host);
   const FilmId& film = request.key.track.film;
   if (!popular_films_.contains(film)) {
-    std::vector<SearchAttempt<ChecksummedBytes>> attempts;
+    std::vector<HostAttempt<ChecksummedBytes>> attempts;
     attempts.reserve(request.holders.size());
     for (const HostId& holder : request.holders) {
-      attempts.emplace_back(std::bind_front(&ChunkTree::ask_host, this, holder, Request{request.key}));
+      attempts.emplace_back(holder, std::bind_front(&ChunkTree::ask_host, this, holder, Request{request.key}));
     }
-    OptionalSegment chunk = co_await search_with_hedging(context_.loop, std::move(attempts), holder_hedge_delay);
+    OptionalSegment chunk = co_await holder_hedging_.search_hosts(std::move(attempts), {holder_hedge_delay});
     if (chunk || !popular_films_.contains(film)) {
       co_return chunk;
     }
@@ -93,11 +100,11 @@ std::optional<HostId> ChunkTree::find_relay(const SegmentKey& key, Level level) 
 }
 
 Task<OptionalSegment> ChunkTree::read_through_relay(const Request& request) {
-  std::vector<SearchAttempt<ChecksummedBytes>> attempts;
+  std::vector<HostAttempt<ChecksummedBytes>> attempts;
   for (const Level level : {Level::group, Level::site}) {
     if (const auto relay = level >= request.level && attempts.empty() ? find_relay(request.key, level) : std::nullopt) {
       attempts.emplace_back(
-          std::bind_front(&ChunkTree::ask_host, this, *relay, Request{request.key, request.holders, level}));
+          *relay, std::bind_front(&ChunkTree::ask_host, this, *relay, Request{request.key, request.holders, level}));
     }
   }
   std::vector<Holder> holders;
@@ -105,17 +112,18 @@ Task<OptionalSegment> ChunkTree::read_through_relay(const Request& request) {
     holders.push_back({host, get_copy_key(request.key.track).source});
   }
   attempts.emplace_back(
-      [this, key = request.key, holders](const std::stop_token&) { return read_from_holders(key, holders); });
-  return search_with_hedging(context_.loop, std::move(attempts), relay_hedge_delay);
+      HostId(), [this, key = request.key, holders](const std::stop_token&) { return read_from_holders(key, holders); });
+  return relay_hedging_.search_hosts(std::move(attempts), {relay_hedge_delay});
 }
 
 Task<OptionalSegment> ChunkTree::read_from_holders(const SegmentKey& key, const std::vector<Holder>& holders) {
-  std::vector<SearchAttempt<ChecksummedBytes>> attempts;
+  std::vector<HostAttempt<ChecksummedBytes>> attempts;
   attempts.reserve(holders.size());
   for (const Holder& holder : holders) {
-    attempts.emplace_back(std::bind_front(&ChunkTree::read_from_holder, this, key, holder, TrafficClass::bulk));
+    attempts.emplace_back(holder.host,
+                          std::bind_front(&ChunkTree::read_from_holder, this, key, holder, TrafficClass::bulk));
   }
-  return search_with_hedging(context_.loop, std::move(attempts), holder_hedge_delay);
+  return holder_hedging_.search_hosts(std::move(attempts), {holder_hedge_delay});
 }
 
 Task<OptionalSegment> ChunkTree::read_from_holder(SegmentKey key, Holder holder, TrafficClass traffic,
@@ -130,7 +138,7 @@ Task<OptionalSegment> ChunkTree::read_from_holder(SegmentKey key, Holder holder,
       co_return std::nullopt;
     }
   }
-  const RpcCallOptions options{call_timeout, std::move(stop), traffic};
+  const RpcCallOptions options = make_chunk_call_options(traffic, std::move(stop));
   const auto reply = co_await (holder.source ? context_.hosts.try_call(holder.host, read_chunk_method, key, options)
                                              : context_.hosts.try_call(holder.host, copy_method, {key, true}, options));
   co_return reply ? co_await receive_segment(context_.loop, key, *reply) : std::nullopt;
@@ -141,7 +149,7 @@ Task<OptionalSegment> ChunkTree::ask_host(HostId host, Request request, std::sto
     // Another holder has refused.
     co_return std::nullopt;
   }
-  const RpcCallOptions options{call_timeout, std::move(stop), TrafficClass::bulk};
+  const RpcCallOptions options = make_chunk_call_options(TrafficClass::bulk, std::move(stop));
   const auto reply = co_await context_.hosts.try_call(host, share_method, request, options);
   if (reply && reply->body.redirect) {
     popular_films_.insert(request.key.track.film);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/hedging_policy.hpp"
 #include "core/expiring_cache.hpp"
 #include "core/expiring_set.hpp"
 #include "library/library_context.hpp"
@@ -54,6 +55,8 @@ class ChunkTree {
 
   const LibraryContext& context_;
   SourceStore& store_;
+  HedgingPolicy holder_hedging_;
+  HedgingPolicy relay_hedging_;
   ExpiringSet<FilmId> popular_films_;
   LruCache<SegmentKey, Demand> demands_;
   /// The level is in the key, because a group's relay may wait for a host that waits for it as the site's.

@@ -1,5 +1,6 @@
 #include "library/library_keeper.hpp"
 
+#include "core/failure_policy.hpp"
 #include "library/copy_survey.hpp"
 #include "library/film_check.hpp"
 
@@ -372,7 +373,7 @@ Task<> LibraryKeeper::check_film(std::shared_ptr<LibraryFilm> film) {
       }
     }
   } catch (const std::exception& exception) {
-    log_debug("library_check_failed", {{"film", film->id}, {"reason", exception.what()}});
+    report_routine_failure("library_check_failed", exception, {{"film", film->id}});
   }
   const bool is_due_again = std::exchange(film->check_state, CheckState::idle) == CheckState::running_and_due;
   film->unreadable_chunks.clear();
@@ -408,7 +409,7 @@ Task<> LibraryKeeper::store_progress(std::shared_ptr<LibraryFilm> film, LibraryP
     co_await context_.catalogue.modify_film(film->id, std::bind_front(&LibraryProgress::add_to_record, progress),
                                             std::nullopt);
   } catch (const std::exception& exception) {
-    log_debug("library_check_failed", {{"film", film->id}, {"reason", exception.what()}});
+    report_routine_failure("library_check_failed", exception, {{"film", film->id}});
     schedule_retry(*film);
   }
   storing_films_.erase(film->id);

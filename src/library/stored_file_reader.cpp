@@ -68,6 +68,12 @@ std::vector<HostId> StoredFileReader::list_holders(const FilmId& film) {
     context_.loop.spawn(refresh_location(film));
   }
   std::vector<HostId> holders = list_whole_copies(reader_.locate_local_copy(film));
+  if (!holders.empty()) {
+    // These take over if this host's workers are slow, which must not depend on the film's owner.
+    std::ranges::copy_if(list_placed_hosts(film), std::back_inserter(holders),
+                         [this](const HostId& host) { return !context_.hosts.is_local(host); });
+    return holders;
+  }
   bool is_located = true;
   for (const Duration maximum_age : {Duration::max(), refresh_interval}) {
     if (holders.empty()) {

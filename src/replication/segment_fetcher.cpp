@@ -1,6 +1,5 @@
 #include "replication/segment_fetcher.hpp"
 
-#include "cluster/hedged_search.hpp"
 #include "cluster/relay_selection.hpp"
 #include "core/scope_exit.hpp"
 
@@ -12,6 +11,8 @@ constexpr std::size_t max_recipient_count = 8;
 constexpr Duration recipient_lifetime = 10s;
 constexpr std::size_t max_call_count = 24;
 constexpr Duration call_timeout = 4s;
+constexpr Duration segment_transfer_timeout = 12s;
+constexpr Duration initial_import_time = 100ms;
 constexpr Duration arrival_timeout = 2s;
 constexpr Duration min_hedge_delay = 30ms;
 constexpr Duration max_hedge_delay = 400ms;
@@ -28,6 +29,9 @@ SegmentFetcher::SegmentFetcher(EventLoop& loop, Rpc& rpc, HostDirectory& hosts, 
       hosts_(hosts),
       local_(local),
       replica_(replica),
+      site_hedging_(rpc),
+      import_hedging_(rpc, initial_import_time),
+      gateway_hedging_(rpc),
       hot_films_(loop, hot_film_lifetime),
       recent_misses_(loop, miss_lifetime) {
   rpc.register_method(fetch_method, std::bind_front(&SegmentFetcher::serve_request, this));
@@ -91,10 +95,12 @@ Task<> SegmentFetcher::run_transfer(TransferKey transfer_key) {
     segment = co_await fetch_through(*transfer_key.relay, transfer_key, {});
   }
   if (!segment && transfer_key.gateway && !transfers_.at(transfer_key).miss_timer) {
-    std::vector<SearchAttempt<ChecksummedBytes>> attempts{
-        std::bind_front(&SegmentFetcher::fetch_through, this, *transfer_key.gateway, transfer_key),
-        [this, transfer_key](const std::stop_token&) { return search_sources(transfer_key); }};
-    segment = co_await search_with_hedging(loop_, std::move(attempts), max_hedge_delay);
+    const HostId& gateway = *transfer_key.gateway;
+    std::vector<HostAttempt<ChecksummedBytes>> attempts{
+        {gateway, std::bind_front(&SegmentFetcher::fetch_through, this, gateway, transfer_key)},
+        {{}, [this, transfer_key](const std::stop_token&) { return search_sources(transfer_key); }}};
+    segment = co_await gateway_hedging_.search_hosts(std::move(attempts),
+                                                     {.min_delay = max_hedge_delay, .traffic = transfer_key.traffic});
   } else if (!segment) {
     segment = co_await search_sources(transfer_key);
   }
@@ -122,10 +128,10 @@ Task<OptionalSegment> SegmentFetcher::search_sources(TransferKey transfer_key) {
       substitute && !hosts_.is_local(*substitute)) {
     sources.push_back(*substitute);
   }
-  std::vector<SearchAttempt<ChecksummedBytes>> attempts;
+  std::vector<HostAttempt<ChecksummedBytes>> attempts;
   for (std::set<HostId> seen_hosts; const HostId& source : sources) {
     if (seen_hosts.insert(source).second) {
-      attempts.emplace_back(std::bind_front(&SegmentFetcher::fetch_from_source, this, source, transfer_key));
+      attempts.emplace_back(source, std::bind_front(&SegmentFetcher::fetch_from_source, this, source, transfer_key));
     }
   }
   const bool is_import = !sources.empty() && hosts_.is_in_other_site(sources.front());
@@ -134,15 +140,11 @@ Task<OptionalSegment> SegmentFetcher::search_sources(TransferKey transfer_key) {
   }
   const std::optional<SiteImports::Import> import =
       is_import ? std::optional(replica_.get_imports().begin_import(key)) : std::nullopt;
-  Duration& mean_time = is_import ? mean_import_time_ : mean_transfer_time_;
-  // Hedging a source that is only busy multiplies its load. A named provider has just shown that it is alive.
-  const Duration hedge_delay =
-      transfer_key.providers.empty() ? std::clamp(4 * mean_time, min_hedge_delay, max_hedge_delay) : max_hedge_delay;
-  const TimePoint start_time = loop_.now();
-  const OptionalSegment segment = co_await search_with_hedging(loop_, std::move(attempts), hedge_delay);
-  if (segment) {
-    mean_time += (loop_.now() - start_time - mean_time) / 8;
-  }
+  // A named provider has just shown that it is alive.
+  const HedgingOptions options{transfer_key.providers.empty() ? min_hedge_delay : max_hedge_delay, max_hedge_delay,
+                               transfer_key.traffic};
+  const OptionalSegment segment =
+      co_await (is_import ? import_hedging_ : site_hedging_).search_hosts(std::move(attempts), options);
   if (import) {
     import->segment.set_value(segment);
   }
@@ -170,7 +172,10 @@ Task<> SegmentFetcher::keep_import(SegmentKey key, ChecksummedBytes segment) {
 }
 
 Task<OptionalSegment> SegmentFetcher::fetch_through(HostId source, TransferKey transfer_key, std::stop_token stop) {
-  const RpcCallOptions options{call_timeout, std::move(stop), transfer_key.traffic};
+  const RpcCallOptions options{.timeout = call_timeout,
+                               .stop = std::move(stop),
+                               .traffic = transfer_key.traffic,
+                               .transfer_timeout = segment_transfer_timeout};
   Request request{.key = transfer_key.key, .is_background = transfer_key.traffic == TrafficClass::background};
   std::vector<HostId> path{std::move(source)};
   for (std::size_t call_count = 0; !path.empty() && call_count < max_call_count; ++call_count) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/hedging_policy.hpp"
 #include "core/expiring_set.hpp"
 #include "replication/segment_replica.hpp"
 #include "replication/segment_service.hpp"
@@ -95,9 +96,10 @@ class SegmentFetcher {
   LocalSegments& local_;
   SegmentReplica& replica_;
   std::map<TransferKey, Transfer> transfers_;
-  /// Exponential moving averages, for searches that begin in this site and in another.
-  Duration mean_transfer_time_{};
-  Duration mean_import_time_ = 100ms;
+  /// For searches that begin in this site, in another, and at the gateway.
+  HedgingPolicy site_hedging_;
+  HedgingPolicy import_hedging_;
+  HedgingPolicy gateway_hedging_;
   std::map<SegmentKey, Recipients> recipients_;
   ExpiringSet<FilmId> hot_films_;
   ExpiringSet<SegmentKey> recent_misses_;

@@ -244,7 +244,7 @@ Task<bool> SegmentReplica::save_copy(SegmentKey key, ChecksummedBytes segment, b
   } catch (const UnknownVersionError&) {
     co_return true;
   } catch (const std::exception& exception) {
-    log_debug("segment_copy_failed", describe_segment(key, {{"reason", exception.what()}}));
+    report_routine_failure("segment_copy_failed", exception, describe_segment(key));
     co_return Error::from_exception(exception).get_code() == ErrorCode::not_found;
   }
   get_counter("playhead_segment_copies_total", "Segments that this host has copied as their replica.",

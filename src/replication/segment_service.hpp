@@ -26,6 +26,9 @@ struct FetchOptions {
   /// If it is set, a fetch of a large segment from another host may call it with the first bytes and the segment's
   /// size, before the rest arrives. The fetch can still fail afterwards.
   std::function<void(Bytes, std::int64_t)> on_head;
+  /// Withdraws the requests that only this fetch needs, and the fetch then throws ErrorCode::cancelled. A transfer of a
+  /// saved segment is shared and fills the cache, so it continues.
+  std::stop_token stop;
 };
 
 struct SegmentListing {

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "core/failure_policy.hpp"
+
 namespace playhead {
 namespace {
 
@@ -100,7 +102,7 @@ void FilmPrefetcher::load_source_map() {
     std::ranges::transform(index->info.chapters, std::back_inserter(query_.chapters_s), &Chapter::start_s);
     query_.includes_whole_film = context_.options.prefetch_whole_film;
   } catch (const std::exception& exception) {
-    log_debug("source_prefetch_failed", {{"film", source_->get_film()->id}, {"reason", exception.what()}});
+    report_routine_failure("source_prefetch_failed", exception, {{"film", source_->get_film()->id}});
     next_load_time_ = context_.loop.now() + index_retry_delay;
   }
 }

@@ -32,8 +32,8 @@ class FilmSourceManager {
   /// the rest of `range`. The result is empty if the library lacks the first byte. It works on any host, and joins no
   /// swarm.
   virtual Task<Bytes> read_stored(FilmId film, ByteRange range, std::stop_token stop) = 0;
-  /// Returns this host if it stores all of the film's file, and otherwise the reachable hosts that are known to. While
-  /// the film's owner has yet to name them, it returns the hosts on which the copies belong.
+  /// Returns the reachable hosts that are known to store all of the film's file. While the film's owner has yet to name
+  /// them, or if this host is one, it includes the hosts on which the copies belong.
   virtual std::vector<HostId> list_holders(const FilmId& /*film*/) { return {}; }
   /// Asks the film's owner whether a reachable host stores all of the film's file.
   virtual Task<bool> is_stored(FilmId /*film*/) { co_return true; }

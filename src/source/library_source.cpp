@@ -1,5 +1,6 @@
 #include "source/library_source.hpp"
 
+#include "core/failure_policy.hpp"
 #include "core/hash.hpp"
 #include "core/linked_stop_source.hpp"
 
@@ -307,7 +308,7 @@ Task<bool> LibrarySource::store_next_chunk() {
     content = co_await read_verified({file.get_range(*chunk), Urgency::speculative, no_deadline}, timeout.get_token());
   } catch (const std::exception& exception) {
     // The next change of the swarm's status starts another attempt.
-    log_debug("source_chunk_not_read", {{"film", film_->id}, {"reason", exception.what()}});
+    report_routine_failure("source_chunk_not_read", exception, {{"film", film_->id}});
   }
   if (std::ssize(content) != file.get_range(*chunk).size()) {
     co_return false;

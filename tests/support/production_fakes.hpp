@@ -90,8 +90,10 @@ struct FakeSwarm final : FilmSourceManager {
   Task<Bytes> read_stored(FilmId /*film*/, ByteRange /*range*/, std::stop_token /*stop*/) override {
     co_return Bytes();
   }
+  std::vector<HostId> list_holders(const FilmId& /*film*/) override { return holders; }
 
   std::map<FilmId, std::shared_ptr<FakeFilmSource>> sources;
+  std::vector<HostId> holders;
 };
 
 struct FakeSegments final : SegmentService {
@@ -103,8 +105,10 @@ struct FakeSegments final : SegmentService {
     publication_order.push_back(key.track.rendition.value);
     co_return;
   }
-  Task<std::optional<Bytes>> fetch(SegmentKey key, FetchOptions /*options*/) override {
-    co_return saved.contains(key) ? std::optional(saved.at(key)) : std::nullopt;
+  Task<std::optional<Bytes>> fetch(SegmentKey key, FetchOptions options) override {
+    fetch_stops.push_back(options.stop);
+    co_return saved.contains(key) && (options.is_exhaustive || !has_slow_replica) ? std::optional(saved.at(key))
+                                                                                  : std::nullopt;
   }
   Task<SegmentListing> query_replicas(TrackKey track, SegmentRange range, Duration /*timeout*/) override {
     SegmentSet listed;
@@ -119,8 +123,11 @@ struct FakeSegments final : SegmentService {
   Subscription protect_range(TrackKey /*track*/, SegmentRange /*range*/) override { return {}; }
 
   bool is_full = false;
+  /// Only an exhaustive fetch then finds a segment.
+  bool has_slow_replica = false;
   std::map<SegmentKey, Bytes> saved;
   std::vector<std::string> publication_order;
+  std::vector<std::stop_token> fetch_stops;
 };
 
 struct FakeIndexes final : FilmIndexes {

@@ -17,6 +17,11 @@ class VirtualNetwork::Endpoint : public RpcDispatcher {
     std::erase_if(network_.endpoints_, [this](const auto& entry) { return entry.second == this; });
   }
 
+  TimePoint get_last_receive_time(const HostId& host, TrafficClass traffic) const override {
+    const auto found = receive_times_.find({host, traffic});
+    return found == receive_times_.end() ? TimePoint::min() : found->second;
+  }
+
  protected:
   Task<RpcMessage> call_remote(HostId host, std::string method, RpcMessage request, RpcCallOptions options) override {
     if (!network_.endpoints_.contains(host) && !network_.blocked_links_.contains({get_local_host(), host})) {
@@ -28,7 +33,9 @@ class VirtualNetwork::Endpoint : public RpcDispatcher {
       send(host, [call](Endpoint& receiver) { receiver.get_loop().spawn(receiver.serve_call(call)); });
     }
     const ScopeExit on_exit([&] {
-      if (!call.reply.is_ready()) {
+      if (call.reply.is_ready()) {
+        receive_times_[{host, options.traffic}] = get_loop().now();
+      } else {
         send(host, [stop = call.handler_stop](Endpoint&) { stop.request_stop(); });
       }
     });
@@ -87,6 +94,7 @@ class VirtualNetwork::Endpoint : public RpcDispatcher {
 
   VirtualNetwork& network_;
   std::list<Subscription> delivery_timers_;
+  std::map<std::pair<HostId, TrafficClass>, TimePoint> receive_times_;
 };
 
 std::unique_ptr<Rpc> VirtualNetwork::add_host(EventLoop& loop, const HostId& host) {

@@ -43,7 +43,6 @@ def test_preparation_does_not_save_source(environment, tmp_path):
     assert "source" not in renditions
 
 
-@mark_open_bug("a host with a whole copy lists no other holder")
 def test_other_holder_overtakes_an_edge_whose_workers_hang(environment, tmp_path):
     with guard_setup():
         cluster = environment.start_cluster(2, CONFIG | {"encoder.budget": 1})

@@ -1,5 +1,6 @@
 #include "edge/links/interval_progress.hpp"
 
+#include "core/failure_policy.hpp"
 #include "core/log.hpp"
 
 namespace playhead {
@@ -114,7 +115,7 @@ Task<> IntervalProgress::save_changes(StateFiles files) {
     try {
       co_await run_blocking(loop_, [&] { files.write_json(file_name, content); });
     } catch (const std::exception& exception) {
-      log_debug("link_progress_not_saved", {{"reason", exception.what()}});
+      report_routine_failure("link_progress_not_saved", exception);
     }
     saved_change_count_ = count;
     saved_.notify_all();

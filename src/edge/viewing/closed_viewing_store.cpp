@@ -1,5 +1,6 @@
 #include "edge/viewing/closed_viewing_store.hpp"
 
+#include "core/failure_policy.hpp"
 #include "core/log.hpp"
 
 namespace playhead {
@@ -24,7 +25,7 @@ Task<bool> write_keys(EventLoop& loop, const StateFiles& files, const char* file
     co_await run_blocking(loop, [&] { files.write_json(file_name, keys); });
     co_return true;
   } catch (const std::exception& exception) {
-    log_debug("closed_viewings_not_saved", {{"file", file_name}, {"reason", exception.what()}});
+    report_routine_failure("closed_viewings_not_saved", exception, {{"file", file_name}});
     co_return false;
   }
 }

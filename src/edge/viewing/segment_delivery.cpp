@@ -44,6 +44,13 @@ void record_wait(const SegmentRequest& request, Viewing& viewing, TimePoint now,
   }
 }
 
+/// Stops the fetch of a request that has ended. One that outlasts the hold continues, and serves the player's retry.
+void withdraw_fetch(const SegmentRequest& request, TimePoint now, const std::stop_source& withdrawal) {
+  if (now < request.deadline) {
+    withdrawal.request_stop();
+  }
+}
+
 }  // namespace
 
 Error convert_hold_error(const Error& error, const std::string& timeout_message) {
@@ -98,13 +105,22 @@ Task<SegmentBody> SegmentDelivery::deliver_body(SegmentRequest request, bool acc
 Task<SegmentBody> SegmentDelivery::forward_segment(SegmentRequest request) {
   refuse_if_superseded(request);
   const auto body = std::make_shared<ForwardedSegment>(loop_, request.admit_bytes);
-  loop_.spawn([](SegmentDelivery& self, SegmentRequest owned, std::shared_ptr<ForwardedSegment> output) -> Task<> {
+  const std::stop_source withdrawal;
+  loop_.spawn([](SegmentDelivery& self, SegmentRequest owned, std::shared_ptr<ForwardedSegment> output,
+                 std::stop_token stop) -> Task<> {
     const FetchOptions options{.is_viewer_waiting = true,
-                               .on_head = std::bind_front(&ForwardedSegment::set_head, output)};
+                               .on_head = std::bind_front(&ForwardedSegment::set_head, output),
+                               .stop = std::move(stop)};
     co_await output->await_segment(self.segments_.fetch(owned.key, options), self.deliver_segment(owned));
-  }(*this, request, body));
+  }(*this, request, body, withdrawal.get_token()));
   request.fetched = body->get_first_part();
-  Bytes first_part = co_await deliver_segment(request);
+  Bytes first_part;
+  try {
+    first_part = co_await deliver_segment(request);
+  } catch (const Error&) {
+    withdraw_fetch(request, loop_.now(), withdrawal);
+    throw;
+  }
   if (!body->get_segment_size()) {
     co_return first_part;
   }
@@ -183,9 +199,12 @@ Task<SegmentDelivery::AwaitedPosition> SegmentDelivery::find_position(ViewingId 
 /// Throws ErrorCode::cancelled if the viewing's generation ends during the hold.
 Task<Bytes> SegmentDelivery::obtain_segment(const SegmentRequest& request) {
   const TimePoint started_at = loop_.now();
+  const std::stop_source withdrawal;
+  const ScopeExit on_exit([&] { withdraw_fetch(request, loop_.now(), withdrawal); });
   const Future<std::optional<Bytes>> fetched =
       request.fetched ? *request.fetched
-                      : start_task(loop_, segments_.fetch(request.key, {.is_viewer_waiting = !is_run_ahead(request)}));
+                      : start_task(loop_, segments_.fetch(request.key, {.is_viewer_waiting = !is_run_ahead(request),
+                                                                        .stop = withdrawal.get_token()}));
   const std::shared_ptr<Viewing> viewing = co_await confirm_generation(request);
   const bool is_stated = request.generation == viewing->playhead.statement.generation;
   if (is_stated && fetched.is_ready() && fetched.get_result()) {

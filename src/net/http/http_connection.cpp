@@ -15,6 +15,7 @@
 #include <netinet/tcp.h>
 #include <poll.h>
 
+#include "core/failure_policy.hpp"
 #include "core/future.hpp"
 #include "core/log.hpp"
 #include "core/scope_exit.hpp"
@@ -68,7 +69,7 @@ Task<HttpResponse> call_resume_handler(const HttpServerState& server, StoredResp
     }
     co_return co_await server.handlers.resume_response(std::move(request), std::move(rest), std::move(disconnected));
   } catch (const std::exception& exception) {
-    log_debug("response_aborted", {{"reason", exception.what()}});
+    report_routine_failure("response_aborted", exception);
   }
   co_return HttpResponse();
 }
@@ -329,7 +330,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
         co_await stream_part(Bytes(std::string(last_chunk)));
       }
     } catch (const std::exception& exception) {
-      log_debug("response_aborted", {{"reason", exception.what()}});
+      report_routine_failure("response_aborted", exception);
     }
     co_return std::nullopt;
   }

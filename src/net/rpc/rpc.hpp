@@ -22,6 +22,9 @@ struct RpcCallOptions {
   TrafficClass traffic = TrafficClass::control;
   /// Rpc::call() takes it from the method.
   Forwarding forwarding = Forwarding::never;
+  /// If it exceeds `timeout`, the call lasts up to this long while bytes keep arriving on its connection. The time that
+  /// a reply needs depends on its size, on the replies before it and on the link, none of which the caller knows.
+  Duration transfer_timeout{};
 };
 
 struct RpcContext {
@@ -43,6 +46,8 @@ class Rpc {
 
   /// Returns when `host` last answered a call of this host, or TimePoint::min() if it never has.
   virtual TimePoint get_last_reply_time(const HostId& host) const = 0;
+  /// Like get_last_reply_time(), for any bytes on the connection that carries this host's calls of a traffic class.
+  virtual TimePoint get_last_receive_time(const HostId& host, TrafficClass traffic) const = 0;
 
   /// `handler` takes a Request and an RpcContext, and returns a Reply or a Task<Reply>. It stays registered until the
   /// loop shuts down.

@@ -23,6 +23,8 @@ constexpr Duration handshake_timeout = 30s;
 constexpr auto tls_protocol_name = "playhead-tls";
 /// The kernel adds the measured round trip to it.
 constexpr Duration min_retransmission_timeout = 20ms;
+/// TCP reaches this retransmission timeout after about as long without an acknowledgement.
+constexpr Duration max_retransmission_timeout = 1s;
 constexpr std::uint64_t unlimited_pacing_rate = UINT64_MAX;
 constexpr std::size_t max_queued_size = 64 * 1024 * 1024;
 
@@ -56,12 +58,19 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
     }
   }
 
-  bool is_retransmitting() {
+  /// Returns nullopt unless the connection is established.
+  std::optional<tcp_info> read_tcp_info() {
     tcp_info info{};
     socklen_t size = sizeof(info);
     // The call fails while a host name is being resolved.
-    return ::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
-           info.tcpi_state == TCP_ESTABLISHED && info.tcpi_retransmits > 0;
+    const bool is_established = ::getsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) == 0 &&
+                                info.tcpi_state == TCP_ESTABLISHED;
+    return is_established ? std::optional(info) : std::nullopt;
+  }
+
+  TimePoint get_last_receive_time() {
+    const std::optional<tcp_info> info = read_tcp_info();
+    return info ? loop_.now() - std::chrono::milliseconds(info->tcpi_last_data_recv) : TimePoint::min();
   }
 
   void set_pacing_rate(std::uint64_t bytes_per_second) {
@@ -87,12 +96,27 @@ class RpcChannel::Stream : public std::enable_shared_from_this<Stream> {
   }
 
   void cancel_call(std::uint64_t call_id) {
-    if (transport_) {
+    if (!withdraw_frame(call_id) && transport_) {
       send({RpcFrame::Type::cancel, call_id});
-    } else if (const auto frame = std::ranges::find(queue_, call_id, &QueuedFrame::call_id); frame != queue_.end()) {
-      queued_size_ -= frame->get_size();
+    }
+  }
+
+  bool withdraw_frame(std::uint64_t call_id) {
+    const auto first_unsent = queue_.begin() + (transport_ && !queue_.empty() ? 1 : 0);
+    const auto frame = std::ranges::find(first_unsent, queue_.end(), call_id, &QueuedFrame::call_id);
+    if (frame == queue_.end()) {
+      return false;
+    }
+    queued_size_ -= frame->get_size();
+    if (transport_) {
+      // The transport may leave the end of the current frame to be flushed with its successor, so one must remain. The
+      // other host ignores it, because it has no such call.
+      *frame = {call_id, serialize_frame_header({RpcFrame::Type::cancel, call_id})};
+      queued_size_ += frame->get_size();
+    } else {
       queue_.erase(frame);
     }
+    return true;
   }
 
   Task<> connect(HostId host, const RpcHandshake& handshake) {
@@ -245,7 +269,17 @@ RpcChannel::RpcChannel(EventLoop& loop, FileDescriptor socket, const HttpRequest
 
 RpcChannel::~RpcChannel() { stream_->close(); }
 
-bool RpcChannel::is_retransmitting() const { return stream_->is_retransmitting(); }
+bool RpcChannel::is_retransmitting() const {
+  const std::optional<tcp_info> info = stream_->read_tcp_info();
+  return info && info->tcpi_retransmits > 0;
+}
+
+bool RpcChannel::is_backing_off() const {
+  const std::optional<tcp_info> info = stream_->read_tcp_info();
+  return info && info->tcpi_retransmits > 0 && std::chrono::microseconds(info->tcpi_rto) >= max_retransmission_timeout;
+}
+
+TimePoint RpcChannel::get_last_receive_time() const { return stream_->get_last_receive_time(); }
 
 void RpcChannel::set_pacing_rate(std::optional<std::int64_t> bytes_per_second) const {
   stream_->set_pacing_rate(bytes_per_second ? *bytes_per_second : unlimited_pacing_rate);
@@ -254,6 +288,8 @@ void RpcChannel::set_pacing_rate(std::optional<std::int64_t> bytes_per_second) c
 Task<> RpcChannel::wait_until_sent(TimePoint deadline) const { return Stream::wait_until_sent(stream_, deadline); }
 
 void RpcChannel::cancel_call(std::uint64_t call_id) { stream_->cancel_call(call_id); }
+
+bool RpcChannel::withdraw_frame(std::uint64_t call_id) { return stream_->withdraw_frame(call_id); }
 
 bool RpcChannel::send(RpcFrame frame) { return stream_->send(std::move(frame)); }
 

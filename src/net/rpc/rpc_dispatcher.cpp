@@ -27,6 +27,10 @@ TimePoint RpcDispatcher::get_last_reply_time(const HostId& host) const {
 }
 
 Task<RpcMessage> RpcDispatcher::dispatch(std::string method, RpcMessage request, RpcContext context) {
+  // A host that resumes after a pause finds many requests in its sockets, together with their cancellations.
+  if (context.stop.stop_requested()) {
+    throw Error(ErrorCode::cancelled, fmt::format("the call of {} was cancelled before its dispatch", method));
+  }
   const auto found = methods_.find(method);
   if (found == methods_.end()) {
     throw Error(ErrorCode::protocol_mismatch, fmt::format("host {} has no method {}", local_host_, method));

@@ -20,6 +20,8 @@ constexpr Duration unacknowledged_silence_limit = 1s;
 /// The same if the other machine acknowledges the packets. Its process is then slow or stopped, and handshakes would
 /// add to its load (journal/retry-storms.md), unless a proxy in between has lost the connection.
 constexpr Duration acknowledged_silence_limit = 30s;
+/// A call that has exceeded its timeout ends after this long without data; see RpcCallOptions::transfer_timeout.
+constexpr Duration transfer_silence_limit = 500ms;
 /// One payload is sent while the previous one drains from its socket.
 constexpr std::size_t background_turn_count = 1;
 /// Bounds how long a host that does not read keeps the turn from the others. A payload on a saturated link must take
@@ -51,7 +53,10 @@ class SocketRpc::OutgoingConnection {
                     on_connected();
                   }}) {}
 
-  bool is_usable() const { return is_usable_; }
+  /// A connection whose calls were all cancelled has seen no timeout, so the kernel is asked too.
+  bool is_usable() const {
+    return is_usable_ && !(loop_.now() - last_frame_time_ >= unacknowledged_silence_limit && channel_.is_backing_off());
+  }
   bool is_connected() const { return is_connected_ && is_usable_; }
   const RpcChannel& get_channel() const { return channel_; }
   bool is_idle() const { return pending_calls_.empty() && loop_.now() > last_call_time_ + outgoing_idle_timeout; }
@@ -68,7 +73,8 @@ class SocketRpc::OutgoingConnection {
     release_when_sent(loop_, channel_, std::move(turn));
     last_call_time_ = loop_.now();
     silent_since_ = std::min(silent_since_, last_call_time_);
-    const TimePoint deadline = last_call_time_ + options.timeout;
+    TimePoint deadline = last_call_time_ + options.timeout;
+    const TimePoint transfer_deadline = last_call_time_ + options.transfer_timeout;
     pending_calls_.emplace(call_id, reply);
     const ScopeExit on_exit([&] {
       if (pending_calls_.erase(call_id) > 0) {
@@ -77,7 +83,19 @@ class SocketRpc::OutgoingConnection {
         is_usable_ = is_usable_ && !(loop_.now() >= deadline && is_silent());
       }
     });
-    co_return co_await reply.get(deadline, options.stop);
+    while (true) {
+      try {
+        co_return co_await reply.get(deadline, options.stop);
+      } catch (const Error&) {
+        if (reply.is_ready() || options.stop.stop_requested() || loop_.now() >= transfer_deadline) {
+          throw;
+        }
+        deadline = std::min(transfer_deadline, channel_.get_last_receive_time() + transfer_silence_limit);
+        if (loop_.now() >= deadline) {
+          throw;
+        }
+      }
+    }
   }
 
  private:
@@ -88,6 +106,7 @@ class SocketRpc::OutgoingConnection {
 
   void on_frame(RpcFrame frame) {
     silent_since_ = no_deadline;
+    last_frame_time_ = loop_.now();
     const auto call = pending_calls_.extract(frame.call_id);
     if (!call) {
       return;
@@ -114,6 +133,7 @@ class SocketRpc::OutgoingConnection {
   std::map<std::uint64_t, Future<RpcMessage>> pending_calls_;
   std::uint64_t next_call_id_ = 0;
   TimePoint last_call_time_ = loop_.now();
+  TimePoint last_frame_time_ = loop_.now();
   /// When the first call after the last received frame was made.
   TimePoint silent_since_ = no_deadline;
   bool is_usable_ = true;
@@ -155,21 +175,23 @@ class SocketRpc::IncomingConnection : public std::enable_shared_from_this<Incomi
       rpc_.get_loop().spawn(serve_call(shared_from_this(), std::move(frame), std::move(context)));
     } else if (const auto call = running_calls_.find(frame.call_id); call != running_calls_.end()) {
       call->second.request_stop();
+    } else {
+      channel_->withdraw_frame(frame.call_id);
     }
   }
 
   static Task<> serve_call(std::shared_ptr<IncomingConnection> self, RpcFrame request, RpcContext context) {
     RpcFrame reply{RpcFrame::Type::reply, request.call_id};
     const std::stop_token stop = context.stop;
+    Subscription turn;
     try {
       reply.message = co_await self->rpc_.dispatch(request.method, std::move(request.message), std::move(context));
+      if (needs_turn(reply.message, request.is_background)) {
+        turn = co_await self->rpc_.background_turns_.acquire(no_deadline, stop);
+      }
     } catch (const Error& error) {
       reply.type = RpcFrame::Type::error;
-      reply.message.body = error.to_json();
-    }
-    Subscription turn;
-    if (needs_turn(reply.message, request.is_background)) {
-      turn = co_await self->rpc_.background_turns_.acquire();
+      reply.message = {error.to_json()};
     }
     self->running_calls_.erase(request.call_id);
     if (stop.stop_requested() || !self->channel_) {
@@ -203,6 +225,11 @@ SocketRpc::SocketRpc(EventLoop& loop, const HostId& local_host, const Secrets& s
 
 SocketRpc::~SocketRpc() = default;
 
+TimePoint SocketRpc::get_last_receive_time(const HostId& host, TrafficClass traffic) const {
+  const auto connection = outgoing_.find({host, traffic});
+  return connection == outgoing_.end() ? TimePoint::min() : connection->second->get_channel().get_last_receive_time();
+}
+
 HttpResponse SocketRpc::refuse_plain_request(const HttpRequest& request) const {
   try {
     handshake_.accept_request(request.headers);
@@ -229,7 +256,8 @@ void SocketRpc::on_secrets_changed() {
 Task<RpcMessage> SocketRpc::call_remote(HostId host, std::string method, RpcMessage request, RpcCallOptions options) {
   Subscription turn;
   if (needs_turn(request, options.traffic == TrafficClass::background)) {
-    turn = co_await background_turns_.acquire();
+    // The timeout begins afterwards, because callers take it for a failure of `host`.
+    turn = co_await background_turns_.acquire(no_deadline, options.stop);
   }
   auto& current = outgoing_[{host, options.traffic}];
   if (!current || !current->is_usable()) {

@@ -18,6 +18,8 @@ class SocketRpc : public RpcDispatcher {
   SocketRpc& operator=(const SocketRpc&) = delete;
   ~SocketRpc() override;
 
+  TimePoint get_last_receive_time(const HostId& host, TrafficClass traffic) const override;
+
   /// Answers a request for rpc_path that is no upgrade, with the refusal that carries a challenge.
   HttpResponse refuse_plain_request(const HttpRequest& request) const;
   /// See HttpHandlers::accept_upgrade.

@@ -2,6 +2,7 @@
 
 #include "core/future.hpp"
 #include "core/scope_exit.hpp"
+#include "core/semaphore.hpp"
 #include "support/error_matchers.hpp"
 #include "support/virtual_time.hpp"
 
@@ -52,6 +53,43 @@ TEST_F(EventLoopTest, FutureTimesOutAtTheDeadline) {
   const TimePoint deadline = loop.now() + 3s;
   EXPECT_THAT([&] { time.run_task(loop, Future<>(loop).get(deadline)); }, throws_error(ErrorCode::timeout));
   EXPECT_EQ(loop.now(), deadline);
+}
+
+TEST_F(EventLoopTest, DefectOfADroppedTaskIsReported) {
+  const auto count_reports = [this](const std::exception_ptr& failure) {
+    const std::int64_t initial_count = get_defect_count();
+    start_task(loop, [](std::exception_ptr thrown) -> Task<> { co_return std::rethrow_exception(thrown); }(failure));
+    time.advance(1s);
+    return get_defect_count() - initial_count;
+  };
+  EXPECT_EQ(count_reports(std::make_exception_ptr(Error(ErrorCode::timeout, "expected"))), 0);
+  EXPECT_DEBUG_DEATH(EXPECT_EQ(count_reports(std::make_exception_ptr(std::logic_error("defect"))), 1), "");
+}
+
+TEST_F(EventLoopTest, SemaphoreLosesNoPermitToAWaiterThatLeaves) {
+  Semaphore semaphore(loop, 1);
+  const auto use_permit = [](Task<Subscription> acquisition) -> Task<> {
+    const Subscription permit = co_await std::move(acquisition);
+  };
+  const Future<> released(loop);
+  loop.spawn([](Task<Subscription> acquisition, Future<> end) -> Task<> {
+    const Subscription permit = co_await std::move(acquisition);
+    co_await end.get();
+  }(semaphore.acquire(), released));
+  const std::stop_source stop;
+  const auto late = start_task(loop, use_permit(semaphore.acquire(loop.now() + 1s)));
+  const auto cancelled = start_task(loop, use_permit(semaphore.acquire(no_deadline, stop.get_token())));
+  const auto last = start_task(loop, use_permit(semaphore.acquire()));
+  time.advance(2s);
+  EXPECT_THAT([&] { late.get_result(); }, throws_error(ErrorCode::timeout));
+
+  // The permit reaches the waiter before its cancellation does.
+  released.set_value();
+  stop.request_stop();
+  time.advance(1s);
+  ASSERT_TRUE(cancelled.is_ready());
+  EXPECT_THAT([&] { cancelled.get_result(); }, throws_error(ErrorCode::cancelled));
+  EXPECT_TRUE(last.is_ready());
 }
 
 TEST_F(EventLoopTest, StopRequestCancelsASleep) {

@@ -41,7 +41,7 @@ EdgeFleet::Host::Host(EdgeFleet& fleet, int number, TestFleet::Host& base)
             base.catalogue,
             base.cluster.get_revocations(),
             members,
-            base.segments,
+            fleet.servable_segments ? *fleet.servable_segments : base.segments,
             library,
             owner,
             owner,

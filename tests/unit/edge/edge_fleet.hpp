@@ -62,6 +62,8 @@ class EdgeFleet {
   Secrets secrets{{"secret"}};
   /// The token with which viewings are opened.
   std::string viewer_token;
+  /// If it is set, the edges that start later use it instead of their clusters' segments.
+  std::shared_ptr<SegmentService> servable_segments;
 
  private:
   struct Host {

@@ -111,6 +111,20 @@ TEST_F(IndexingTest, IndexesAFilmThatWasAddedBeforeTheStartAndThenLeavesItsSwarm
   EXPECT_THAT(list_children(), testing::IsEmpty());
 }
 
+TEST_F(IndexingTest, IndexOnASlowReplicaIsNotRebuilt) {
+  start_production();
+  const Bytes index = serialize_media_index([this] {
+    MemorySourceReader reader(content);
+    return build_media_index(reader);
+  }());
+  segments.saved[make_media_index_key(film, profile)] = index;
+  segments.has_slow_replica = true;
+
+  // A rebuild would fail, because the catalogue lacks the film.
+  EXPECT_TRUE(serialize_media_index(
+                  *run_until_complete(loop, production->get_indexes().load_media_index(film, profile, {}))) == index);
+}
+
 TEST_F(IndexingTest, IndexesAFilmAfterItsTaskHasThrown) {
   failing_task = "owner.index_film";
   start_production();

@@ -1,2 +1,2 @@
-playhead_add_test(jobs playhead_jobs playhead_worker)
+playhead_add_test(jobs playhead_fleet playhead_jobs playhead_worker)
 add_dependencies(jobs_test playhead-worker)

@@ -64,6 +64,7 @@ TEST_F(SiteLibraryTest, AHostListsTheHoldersWithoutWaitingForASilentOwner) {
     std::ranges::sort(expected);
     set_isolated(ranking.front(), true);
     EXPECT_EQ(get_host(edge).manager.list_holders(film), expected);
+    EXPECT_THAT(get_host(holders.back()).manager.list_holders(film), testing::UnorderedElementsAreArray(expected));
     set_isolated(ranking.front(), false);
     time.advance(10s);
   }

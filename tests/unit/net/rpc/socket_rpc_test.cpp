@@ -57,6 +57,25 @@ class SocketRpcTest : public testing::Test {
                 throws_error(ErrorCode::timeout));
   }
 
+  void drop_packets_to_callee() {
+    sock_filter drop_packet{.code = BPF_RET | BPF_K, .k = 0};
+    const sock_fprog filter{.len = 1, .filter = &drop_packet};
+    ASSERT_EQ(::setsockopt(accepted_descriptors.at(0), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)), 0);
+  }
+
+  Future<RpcMessage> start_call(const std::string& method, RpcCallOptions options) {
+    return start_task(loop, caller.call_untyped(callee.get_local_host(), method, {}, std::move(options)));
+  }
+
+  /// `on_call` is called before each reply.
+  void register_read_method(std::size_t payload_size, const std::function<void()>& on_call = [] {}) {
+    callee.register_untyped_method("test.read", [payload = Bytes(std::string(payload_size, 'x')), on_call](
+                                                    const RpcMessage&, const RpcContext& context) {
+      on_call();
+      return echo_payload({.payload = payload}, context);
+    });
+  }
+
   std::vector<int> accepted_descriptors;
   EventLoop loop;
   Secrets caller_secrets{{"old"}};
@@ -257,12 +276,73 @@ TEST_F(SocketRpcTest, TimeoutOfASlowCalleeOpensNoConnection) {
 
 TEST_F(SocketRpcTest, ConnectionThatLosesAllPacketsIsReplacedAfterATimeout) {
   call("test.echo");
-  sock_filter drop_packet{.code = BPF_RET | BPF_K, .k = 0};
-  const sock_fprog filter{.len = 1, .filter = &drop_packet};
-  ASSERT_EQ(::setsockopt(accepted_descriptors.at(0), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)), 0);
+  drop_packets_to_callee();
   expect_timeout("test.echo");
   call("test.echo");
   EXPECT_EQ(accepted_descriptors.size(), 2);
+}
+
+TEST_F(SocketRpcTest, ConnectionThatLosesAllPacketsIsReplacedAfterACancellation) {
+  call("test.echo");
+  drop_packets_to_callee();
+  const std::stop_source stop;
+  start_call("test.echo", {1min, stop.get_token()});
+  run_until_complete(loop, loop.sleep_for(50ms));
+  stop.request_stop();
+  const auto is_backing_off = [this] {
+    const std::stop_source probe_stop;
+    const Future<RpcMessage> reply = start_call("test.echo", {1min, probe_stop.get_token()});
+    run_until_complete(loop, loop.sleep_for(500ms));
+    probe_stop.request_stop();
+    return accepted_descriptors.size() == 1;
+  };
+  for (const TimePoint deadline = loop.now() + 20s; is_backing_off();) {
+    ASSERT_LT(loop.now(), deadline);
+  }
+  call("test.echo");
+}
+
+TEST_F(SocketRpcTest, RequestThatArrivesWithItsCancellationIsNotDispatched) {
+  int call_count = 0;
+  register_read_method(1, [&] { ++call_count; });
+  const std::stop_source stop;
+  stop.request_stop();
+  EXPECT_THAT(
+      [&] { run_until_complete(loop, callee.dispatch("test.read", {}, {HostId("caller:1"), stop.get_token()})); },
+      throws_error(ErrorCode::cancelled));
+  EXPECT_EQ(call_count, 0);
+}
+
+TEST_F(SocketRpcTest, CancellationWithdrawsAQueuedReply) {
+  constexpr std::size_t payload_size = 10'000'000;
+  constexpr int cancelled_count = 5;
+  const std::stop_source stop;
+  int call_count = 0;
+  register_read_method(payload_size, [&] {
+    if (++call_count == 1 + cancelled_count) {
+      loop.post([stop] { stop.request_stop(); });
+    }
+  });
+  call("test.echo");
+  const auto& byte_counter = get_counter("playhead_rpc_sent_bytes_total", "Bytes sent to other hosts.");
+  const double initial_size = byte_counter.Value();
+  const Future<RpcMessage> first = start_call("test.read", {1min});
+  for (int index = 0; index < cancelled_count; ++index) {
+    start_call("test.read", {1min, stop.get_token()});
+  }
+  EXPECT_EQ(run_until_complete(loop, first.get()).payload.size(), payload_size);
+  call("test.echo");
+  EXPECT_LT(byte_counter.Value() - initial_size, 2.5 * payload_size);
+}
+
+TEST_F(SocketRpcTest, ReplyThatKeepsArrivingOutlastsTheTimeoutOfItsCall) {
+  register_read_method(4'000'000);
+  callee.limit_background_rate([] { return 8'000'000; });
+  run_until_complete(loop, start_call("test.echo", {.timeout = 1min, .traffic = TrafficClass::background}).get());
+  const RpcCallOptions options{.timeout = 100ms, .traffic = TrafficClass::background, .transfer_timeout = 1h};
+  EXPECT_EQ(run_until_complete(loop, start_call("test.read", options).get()).payload.size(), 4'000'000);
+  EXPECT_THAT([&] { run_until_complete(loop, start_call("test.hold", options).get()); },
+              throws_error(ErrorCode::timeout));
 }
 
 TEST_F(SocketRpcTest, CallerLosesAccessWhenItsSecretIsRemoved) {
