@@ -18,7 +18,7 @@ from pathlib import Path
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parent.parent
 UNITY_INCLUDE = re.compile(r'^#include "(.+\.cpp)"$', re.M)
-REPEATABLE_LINE = re.compile(r"#include |using [\w:]+;")
+REPEATABLE_LINE = re.compile(r"#include |using [\w:]+;|namespace \w+ = ")
 
 
 @dataclass
@@ -49,7 +49,7 @@ def list_units(build_directory: Path) -> list[Unit]:
 
 
 def concatenate_sources(sources: list[Path]) -> dict[str, str]:
-    """Return each line by its location, except the includes and using-declarations that an earlier source has."""
+    """Return each line by its location, except the includes, using-declarations and aliases that an earlier source has."""
     lines_by_location: dict[str, str] = {}
     earlier_lines: set[str] = set()
     for source in sources:
