@@ -31,6 +31,10 @@ class GroupRpc : public RpcDispatcher {
     group[host] = this;
   }
 
+  TimePoint get_last_receive_time(const HostId& host, TrafficClass /*traffic*/) const override {
+    return get_last_reply_time(host);
+  }
+
  protected:
   Task<RpcMessage> call_remote(HostId host, std::string method, RpcMessage request, RpcCallOptions options) override {
     return start_task(get_loop(), group_.at(host)->dispatch(std::move(method), std::move(request), {get_local_host()}))
