@@ -90,9 +90,12 @@ EncodedChangeBatch ChangeRelay::collect_changes(const ChangeCursor& cursor, bool
 /// After any failure, the next poll starts this task again.
 Task<> ChangeRelay::follow_etcd(std::stop_token stop) {
   try {
-    while (true) {
+    // A restore ends the watch, and etcd's revision may have passed `cursor_` again since then.
+    for (bool is_resuming = true;; is_resuming = false) {
       if (std::string epoch = co_await establish_epoch(); epoch != cursor_.epoch || needs_load_) {
         co_await load_entries(std::move(epoch));
+      } else if (is_resuming && topic_.has_deletions && co_await has_diverged()) {
+        reverted_epoch_ = cursor_.epoch;
       }
       if (cursor_.epoch == reverted_epoch_) {
         continue;
@@ -190,6 +193,23 @@ Task<std::string> ChangeRelay::establish_epoch() {
     co_await etcd_.write_key(
         {.key = epoch_key, .value = encode_hex(generate_random_bytes(8)), .expected_revision = current.revision});
   }
+}
+
+Task<bool> ChangeRelay::has_diverged() {
+  for (Etcd::KeyRange range = topic_.get_range(); range.begin < range.end;) {
+    Etcd::Page page = co_await etcd_.read_range(range, page_entry_count);
+    range.begin = page.entries.size() < page_entry_count ? range.end : page.entries.back().key + '\0';
+    for (EtcdEntry& entry : page.entries) {
+      entry.mark_present();
+      const auto known = entries_by_key_.find(entry.key);
+      if (entry.revision <= cursor_.revision &&
+          (known == entries_by_key_.end() || known->second->first != entry.revision ||
+           known->second->second.second.get() != entry.value)) {
+        co_return true;
+      }
+    }
+  }
+  co_return false;
 }
 
 Task<> ChangeRelay::load_entries(std::string epoch) {

@@ -35,6 +35,8 @@ class ChangeRelay {
   /// Returns whether the watch delivers, within a short timeout, all changes that `summary` includes.
   Task<bool> wait_for_changes(Etcd::RangeSummary summary, std::stop_token stop);
   Task<std::string> establish_epoch();
+  /// Returns whether etcd has a write up to `cursor_` that the entries lack, which only a restore can cause.
+  Task<bool> has_diverged();
   Task<> load_entries(std::string epoch);
   void apply_changes(const std::vector<EtcdEntry>& changes);
   void clear_entries();

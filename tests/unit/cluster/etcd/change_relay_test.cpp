@@ -19,7 +19,7 @@ class ChangeRelayTest : public testing::Test {
         : loop(test.time_.add_loop()),
           rpc(test.network_.add_host(loop, HostId("relay:1"))),
           client(test.etcd_.connect_client(loop)),
-          relay(loop, *rpc, *client, test_topic) {}
+          relay(loop, *rpc, *client, test.topic_) {}
     ~Relay() { loop.shut_down(); }
 
     EventLoop& loop;
@@ -70,6 +70,7 @@ class ChangeRelayTest : public testing::Test {
   VirtualTime time_;
   VirtualNetwork network_;
   FakeEtcd etcd_{time_.add_loop()};
+  Topic topic_ = test_topic;
   std::optional<Relay> relay_{std::in_place, *this};
   ChangeCursor cursor_;
   Values values_;
@@ -109,6 +110,34 @@ TEST_F(ChangeRelayTest, WriteThatReusesARevisionAfterARestoreReachesTheFollower)
   follow_changes();
   follow_changes();
   EXPECT_EQ(values_, (Values{{"a", "new"}, {"b", "missed"}}));
+}
+
+TEST_F(ChangeRelayTest, RestoreThatHasCaughtUpWithTheRelayResetsTheFollowerOfATopicWithDeletions) {
+  topic_.has_deletions = true;
+  relay_.emplace(*this);
+  change_keys_after_snapshot()();
+  write_key("a", "missed");
+  write_key("b", "missed");
+  write_key("b", "newest");
+
+  follow_changes();
+
+  EXPECT_EQ(values_, (Values{{"a", "missed"}, {"b", "newest"}}));
+}
+
+TEST_F(ChangeRelayTest, OutageResetsNoFollowerOfATopicWithDeletions) {
+  topic_.has_deletions = true;
+  relay_.emplace(*this);
+  change_keys_after_snapshot();
+  etcd_.set_available(false);
+  time_.advance(100ms);
+  etcd_.set_available(true);
+  write_key("b", "newest");
+
+  follow_changes();
+
+  EXPECT_EQ(values_, (Values{{"a", "new"}, {"b", "newest"}}));
+  EXPECT_EQ(reset_count_, 1);
 }
 
 TEST_F(ChangeRelayTest, CompactionAndARestartOfTheRelayResetNoFollower) {
