@@ -8,8 +8,9 @@
 
 namespace playhead {
 
-/// Takes over from a retiring host the copies that no owner replicates, with their manifests and torrents. It uses
-/// only free space that no repair has claimed, and reads one copy at a time at its provider's rate of repair.
+/// Takes from a retiring host, or from their only holder, the copies that no owner replicates, with their manifests and
+/// torrents. It uses only free space that no repair has claimed, and reads one copy at a time at its provider's rate of
+/// repair.
 class CopyAdopter {
  public:
   CopyAdopter(const LibraryContext& context, SourceStore& store, LibrarySpace& space, ManifestKeeper& manifests,

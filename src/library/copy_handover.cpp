@@ -36,10 +36,6 @@ Task<std::optional<AdoptionState>> request_adoption(const LibraryContext& contex
   co_return copy->is_verified ? AdoptionState::held : AdoptionState::pending;
 }
 
-bool is_in_trash(Retention retention) {
-  return retention == Retention::trash || retention == Retention::reclaimable_trash;
-}
-
 }  // namespace
 
 Task<std::int64_t> CopyHandover::hand_over_films() {
@@ -89,7 +85,8 @@ Task<CopyHandover::Holders> CopyHandover::hand_over_copy(CopyKey copy, SourceSto
       co_return co_await verify_replacements(copy, stored.chunks, *location);
     }
   }
-  co_return co_await offer_copy(copy, stored.chunks);
+  co_return co_await offer_copy(copy, stored.chunks, tracker_.get_required_copy_count(),
+                                context_.loop.now() - start_time_);
 }
 
 std::vector<HostId> CopyHandover::list_replacements(const FilmId& film, const CopyChunks& chunks,
@@ -136,12 +133,13 @@ Task<std::vector<HostId>> CopyHandover::rank_adopters(CopyKey copy) {
   co_return context_.hosts.spread_hosts(copy.film.value, {hosts.begin(), hosts.end()});
 }
 
-Task<CopyHandover::Holders> CopyHandover::offer_copy(CopyKey copy, CopyChunks chunks) {
+Task<CopyHandover::Holders> CopyHandover::offer_copy(CopyKey copy, CopyChunks chunks, std::size_t required_count,
+                                                     Duration maximum_age) {
   const std::optional<Manifest> manifest = manifests_.find_manifest(copy);
   if (!manifest) {
     co_return std::nullopt;
   }
-  const std::size_t required_count = tracker_.get_required_copy_count();
+  const TimePoint earliest_time = context_.loop.now() - maximum_age;
   std::vector<HostId> holders;
   std::size_t pending_count = 0;
   bool has_silent_host = false;
@@ -149,7 +147,7 @@ Task<CopyHandover::Holders> CopyHandover::offer_copy(CopyKey copy, CopyChunks ch
     if (holders.size() + pending_count == required_count) {
       break;
     }
-    const AdoptionRequest request{copy, chunks, *manifest, context_.loop.now() - start_time_};
+    const AdoptionRequest request{copy, chunks, *manifest, context_.loop.now() - earliest_time};
     const auto state = co_await request_adoption(context_, host, request);
     has_silent_host = has_silent_host || !state;
     pending_count += state == AdoptionState::pending ? 1 : 0;

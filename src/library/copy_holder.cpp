@@ -71,6 +71,7 @@ void CopyHolder::start() {
   manifests_.start();
   context_.loop.supervise("library.restore", [this] { return restore_reservations(); });
   context_.loop.supervise("library.report_copies", [this] { return report_copies(); });
+  context_.loop.supervise("library.repair_trash", [this] { return trash_repair_.repair_periodically(); });
   context_.loop.supervise("store.rescan_copies", [this, interval] { return store_.rescan_periodically(interval / 2); });
   context_.loop.supervise("store.scrub_chunks", [this, interval] {
     return store_.scrub_chunks(context_.options.scrub_bytes_per_second, interval);

@@ -8,6 +8,7 @@
 #include "library/manifest_keeper.hpp"
 #include "library/reservation_file.hpp"
 #include "library/room_claims.hpp"
+#include "library/trash_repair.hpp"
 #include "store/library_space.hpp"
 
 namespace playhead {
@@ -69,6 +70,7 @@ class CopyHolder {
   CopyVerifier verifier_{context_.loop, store_, [this](const FilmId& film) { request_report(film); }};
   CopyAdopter adopter_{context_, store_, space_, manifests_, claims_, verifier_};
   CopyHandover handover_{context_, store_, manifests_};
+  TrashRepair trash_repair_{context_, store_, handover_};
   Semaphore reclaim_mutex_{context_.loop, 1};
   /// The films of which a chunk could not be written, each with the timer that lets its owner try this host again.
   std::map<FilmId, Subscription> failed_films_;

@@ -1,7 +1,5 @@
 // When the source of a removed or released film leaves a disk.
 
-#include <gtest/gtest-spi.h>
-
 #include "library_fleet.hpp"
 
 namespace playhead {
@@ -242,9 +240,24 @@ TEST_F(TrashTest, CopyThatIsLostWithItsDiskIsReplaced) {
   restart_host(1, [&] { fs::remove_all(get_data_directory(1)); });
   time.advance(days(1));
 
-  const std::size_t copy_count = count_copies(film).first;
-  // Expected to fail: the trash has no owner that would repair it.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(copy_count, 2), "copy_count");
+  EXPECT_THAT(count_copies(film), Pair(2, 2));
+  time.advance(days(6) + 1min);
+  EXPECT_THAT(count_copies(film), Pair(0, 0));
+}
+
+TEST_F(TrashTest, CopyOfAHostThatIsAbsentForTwoChecksIsReplaced) {
+  start_hosts(3);
+  const FilmId film = keep_film();
+  time.advance(1min);
+  remove_film(film);
+  const int holder = rank_hosts(film).front();
+  ASSERT_THAT(count_copies(film), Pair(2, 2));
+
+  kill_host(holder);
+  time.advance(options.check_interval);
+  EXPECT_THAT(count_copies(film), Pair(1, 1));
+  time.advance(options.check_interval);
+  EXPECT_THAT(count_copies(film), Pair(2, 2));
 }
 
 TEST_F(TrashTest, HostWithFreeSpaceIsPreferredToOneWithTrash) {
