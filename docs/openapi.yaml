@@ -527,7 +527,7 @@ paths:
             schema:
               type: object
               properties:
-                renditions: {type: array, items: {type: string}, description: The default is every video rendition.}
+                renditions: {type: array, items: {type: string}, description: "The default is every video rendition, but not `source` of a kept film."}
                 should_start:
                   type: boolean
                   default: true
@@ -555,7 +555,7 @@ paths:
       parameters:
         - name: renditions
           in: query
-          description: Separated by commas. The default is those of the preparation, or else all.
+          description: Separated by commas. The default is those of the preparation, or else that of a new one.
           schema: {type: string}
           example: 360p
       responses: *progress

@@ -234,7 +234,8 @@ def test_segments_get_two_replicas_beside_a_full_disk(environment):
         return {path.relative_to(host.data_directory) for path in host.data_directory.glob("segments/**/[0-9]*.seg")}
 
     with inject_fault(full, "fsync", "error=ENOSPC"):
-        get_output(run_on_host(others[0], "prepare", film_id))
+        renditions = (f"--rendition={name}" for name in ("360p", "480p", "720p", "1080p", "source"))
+        get_output(run_on_host(others[0], "prepare", film_id, *renditions))
         wait_until(lambda: list_names(others[0]) == list_names(others[1]), "two replicas of each segment")
         assert len(list_names(others[0])) >= 50
 

@@ -32,7 +32,6 @@ def keep_film(hosts, directory, duration_s):
     return film_id
 
 
-@mark_open_bug("the default renditions of a preparation include `source`, which a kept film makes on request")
 def test_preparation_does_not_save_source(environment, tmp_path):
     with guard_setup():
         host = environment.start_host(CONFIG)

@@ -15,6 +15,13 @@ std::vector<RenditionId> parse_renditions(const FilmInfo& info, const std::vecto
   return {renditions.begin(), renditions.end()};
 }
 
+/// Returns the default for a request that names no rendition; empty means all. The holders of a kept film make its
+/// `source` on request, so saved segments of it would only displace others.
+std::vector<RenditionId> list_default_renditions(const FilmRecord& film) {
+  std::vector<RenditionId> renditions = resolve_renditions(film, {});
+  return film.was_kept && std::erase(renditions, source_rendition) > 0 ? renditions : std::vector<RenditionId>();
+}
+
 Task<std::shared_ptr<const FilmRecord>> wait_for_requested_film(FilmApiContext& context, const ApiRequest& request) {
   return wait_for_ready_film(context.loop, context.catalogue, FilmId(request.path_parameters.at("film_id")),
                              context.options.hold_timeout, request.disconnected);
@@ -70,8 +77,9 @@ Task<HttpResponse> record_completion(FilmApiContext& context, std::shared_ptr<co
 Task<HttpResponse> start_preparation(FilmApiContext& context, const ApiRequest& request) {
   const RequestBody body(request.http.body);
   const auto film = co_await wait_for_requested_film(context, request);
-  const std::vector<RenditionId> renditions = parse_renditions(
-      film->info, body.contains("renditions") ? body.get_strings("renditions") : std::vector<std::string>());
+  const auto names = body.contains("renditions") ? body.get_strings("renditions") : std::vector<std::string>();
+  const std::vector<RenditionId> renditions =
+      names.empty() ? list_default_renditions(*film) : parse_renditions(film->info, names);
   if (body.contains("should_start") && !body.get_boolean("should_start")) {
     co_return co_await record_completion(context, film, renditions);
   }
@@ -103,7 +111,8 @@ Task<HttpResponse> start_preparation(FilmApiContext& context, const ApiRequest& 
 
 Task<HttpResponse> get_preparation(FilmApiContext& context, const ApiRequest& request) {
   const auto film = co_await wait_for_requested_film(context, request);
-  std::vector<RenditionId> renditions = film->preparation.value_or(Preparation()).renditions;
+  std::vector<RenditionId> renditions =
+      film->preparation ? film->preparation->renditions : list_default_renditions(*film);
   if (const std::string text = request.get_query("renditions"); !text.empty()) {
     std::vector<std::string> names;
     renditions =
