@@ -58,32 +58,47 @@ Creating a set at its first use was rejected: it needs every host, so the first 
 - A copy first had one timeout of five minutes. In 5 of the first 800 histories a lost request then kept a retirement from ending. It now has 15 s, and continues where it was.
 - `CopyRequest` was already the name of a struct for segments. The members' tests passed, and the real program crashed in a destructor, because only it links both.
 
+## What cannot be fixed
+
+Each `MemberLimitTest` has a twin: another history in which the running hosts have the same disks and get the same messages, and in which today's behaviour is the promised one. No rule can
+treat the two differently, so a fix would break the twin.
+
+| Limit | Its twin | What a fix would cost |
+|---|---|---|
+| A's block device is rolled back while B, which has the write, is down | A and B lose power before any write, and only A returns. A and C are a majority, and must answer | Any restart during an outage is a second outage, until B returns or is forgotten |
+| A new disk meets an emptied etcd while no other host is registered | The first start of a fleet | No fleet starts without a further command, which the manual of 0.4.0 does not have |
+| Of two hosts, B is lost and replaced at another address, and A refuses writes until B is forgotten | B runs, cut off from A and etcd. B in turn cannot tell that from the loss of A's machine with etcd, in which it must answer reads | Stale reads at B, or no reads after the loss of that machine |
+
+The third is a refusal and no wrong answer. The first two could be narrowed, which was not built:
+
+- etcd could witness a counter of each disk. To be exact it would have to be written before each confirmation that lacks a replica, so writes would stop with etcd.
+- A new host could wait a third of a lease for running hosts to register again. Every new fleet would refuse members for that long, and a host that fails meanwhile would block the first sets.
+  A host that is alone in an emptied etcd has no films either, and it copies the sets from the first host that registers.
+
+An old disk that was [restored from its files](bugs/rd5-old-disk-hides-a-write.md) and [an incomplete retirement](bugs/rd6-incomplete-retirement-counts-as-complete.md) were on this list, and had no such twin.
+
 ## What remains
 
-- **An old disk** cannot be told from a restart. Refusing until both other replicas have answered would make any restart during an outage a second outage. Reads wait for all reachable
-  replicas instead, until each has caught up.
-- **The roster says `retired` from the start of a retirement.** A retiring host whose lease ends therefore counts as lost for good, although it may be running. So a quorum needs one host that is not
-  retiring, unless all are. If two replicas vanish during their retirements, the third suffices, and may lack their last writes until they return. A roster state for an unfinished
-  retirement would close that.
 - **`src/members/previous_release`** is the mechanism of 0.4.0, for the time of a rolling upgrade, with its faults. Delete it, `has_previous_placement` and `HostInfo::has_replica_sets` after this release.
-- A new host that meets an etcd without data before the others have registered again creates sets of its own. It answers "empty" until it meets the others; nothing is lost.
-- **A replaced host must still be forgotten** if its group has no quorum without it; see [the bug](bugs/rd1-replaced-host-blocks-members-state.md).
 - With one of two sites down, a device's URL needs two records, so about a quarter work. The player's record never changes, so any one replica that has it could answer.
 - The time of a move, and the first sets of a fleet of thousands of hosts, are not measured.
 
 ## The histories
 
 `MemberHistoryTest` runs real clusters in virtual time, with two groups. Viewings and links appear as what the store sees of them: writes that are dated once, delayed and retried.
-`HISTORY_FIRST_SEED` and `HISTORY_COUNT` choose the seeds; the default is the first 200. A history takes about 0.3 s of CPU time, and 20,000 have not been run.
+`HISTORY_FIRST_SEED` and `HISTORY_COUNT` choose the seeds; the default is the first 200. A history takes 0.3 to 0.4 s of CPU time, so 20,000 would take two hours, and have not been run.
 
 Of the first 3,000 seeds, six failed:
 
 | Seeds | What happened | Cause |
 |---|---|---|
-| 922, 1931, 2688 | Reads lacked writes | A host's disk was emptied, and etcd lost its data before the host started again. That is the second creation above. The generator was meant to exclude it and now does; `MemberLimitTest` shows it |
-| 1479, 2110, 2313 | No wrong answer, but the hosts' lists of hosts still differed 2 minutes after the faults | Each follows a loss of etcd's data; the cause in the membership is not known. While the lists differ, hosts move a group back and forth, up to once in 1.5 s. They still fail |
+| 922, 1931, 2688 | Reads lacked writes | A host's disk was emptied, and etcd lost its data before the host started again. That is the second limit above. The generator excluded it for a while. It has it again, and sends no load to a host only while that knows of no host with an old disk |
+| 1479, 2110, 2313 | No wrong answer, but the hosts' lists of hosts still differed 2 minutes after the faults | [A relay missed a restore of etcd](bugs/rd4-relay-misses-a-restore-of-etcd.md) |
 
-Each safeguard was then removed in turn:
+After the batched votes, 1479 and 2110 still failed, and 2313 passed by chance. With the relay's fix, all six pass, as do the first 200 and 3000 to 3599. Two of three old disks are now block devices' snapshots,
+and the third is a copy of the files.
+
+Before those changes, each safeguard was removed in turn:
 
 | Without | Found by |
 |---|---|

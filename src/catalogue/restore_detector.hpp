@@ -4,8 +4,13 @@
 
 namespace playhead {
 
+/// Returns the inode number and birth time of a file, which no copy keeps. A snapshot of the block device keeps both.
+Json read_file_identity(const StateFiles& files, const std::string& name);
+/// Returns the read_file_identity() that the file will have after its next write.
+Json reserve_file_identity(const StateFiles& files, const std::string& name);
+
 /// Tells a data directory that was restored from a copy of its files from one that is as its host left it. A marker
-/// file contains its own inode number and birth time, which no copy keeps. A snapshot of the block device keeps both.
+/// file contains its own identity.
 class RestoreDetector {
  public:
   /// Reads the marker. A directory without one gets one, and counts as not restored.

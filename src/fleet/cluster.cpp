@@ -254,6 +254,12 @@ Task<> Cluster::begin_retirement() {
   return begin_drain();
 }
 
+Task<> Cluster::complete_retirement() {
+  if (parts_->membership && parts_->membership->get_roster().mark_retired()) {
+    co_await parts_->membership->get_registration().write_state();
+  }
+}
+
 std::int64_t Cluster::count_unpublished_entries() const {
   return static_cast<std::int64_t>(parts_->film_map.count_unpublished_keys() +
                                    parts_->revocations->get_map().count_unpublished_keys()) +

@@ -52,6 +52,8 @@ class Cluster {
   Task<> begin_drain();
   /// Like begin_drain(), for a host that an operator takes out of the fleet.
   Task<> begin_retirement();
+  /// Announces that the fleet no longer needs this host's disk. Only then does the fleet shrink when the host leaves.
+  Task<> complete_retirement();
   /// Returns the number of films' entries and revocations that this host has and etcd lacks, plus 1 for its
   /// registration.
   std::int64_t count_unpublished_entries() const;
@@ -61,7 +63,8 @@ class Cluster {
   /// Returns nullopt until this process has read the fleet's id from etcd, or runs alone and has started.
   std::optional<std::string> find_fleet_id() const;
   bool uses_etcd() const;
-  /// Returns whether an operator has retired or forgotten `host`, according to this host's copy of the roster.
+  /// Returns whether `host` has completed its retirement or been forgotten, according to this host's copy of the
+  /// roster.
   bool is_retired(const HostId& host) const;
 
   /// Returns the Rpc for work on films. Other hosts call this one from its registration on, when it would find neither

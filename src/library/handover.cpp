@@ -85,8 +85,12 @@ Task<Handover::Counts> Handover::count_uncopied_data() {
   for (const auto& [kind, result] : results) {
     counts[kind] = co_await result.get();
   }
-  const bool is_complete = std::ranges::max(std::views::values(counts)) == 0;
-  next_pass_time_ = loop_.now() + (is_complete ? idle_pass_interval : pass_interval);
+  const auto is_complete = [&counts] { return std::ranges::max(std::views::values(counts)) == 0; };
+  if (is_complete() && hosts_.get_local_host().is_retiring) {
+    co_await cluster_.complete_retirement();
+    counts[DataKind::shared_entries] = cluster_.count_unpublished_entries();
+  }
+  next_pass_time_ = loop_.now() + (is_complete() ? idle_pass_interval : pass_interval);
   co_return counts;
 }
 

@@ -21,7 +21,8 @@ class Handover {
   /// Retires this host unless that has begun, and from then on hands its data over in the background. Throws
   /// ErrorCode::conflict unless another host confirms that it stays.
   Task<> begin_retirement();
-  /// Hands over what takes little time, and returns how many items of each kind are not safe without this host.
+  /// Hands over what takes little time, and returns how many items of each kind are not safe without this host. If
+  /// none is, it completes the retirement.
   Task<Counts> count_uncopied_data();
 
  private:

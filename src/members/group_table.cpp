@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "catalogue/restore_detector.hpp"
 #include "members/member_protocol.hpp"
 
 namespace playhead {
@@ -11,6 +12,7 @@ constexpr auto groups_file_name = "members/groups";
 /// Takes the caller's digest. The reply is null if the callee has the same.
 constexpr RpcMethod<std::uint64_t, std::optional<std::pair<std::vector<ReplicaSet>, bool>>> list_sets_method{
     "members.list_sets"};
+constexpr Duration min_identity_refresh_interval = 5s;
 constexpr Duration copy_interval = 2s;
 constexpr Duration table_copy_timeout = 1s;
 constexpr std::size_t table_peer_count = 8;
@@ -26,7 +28,12 @@ GroupTable::GroupTable(Rpc& rpc, HostDirectory& hosts, StateFiles files, int gro
   if (!has_fleet_history) {
     files_.remove_file(groups_file_name);
   } else if (const std::optional<Json> saved = files_.read_json(groups_file_name)) {
-    disk_id_ = saved->at("disk_id");
+    if (saved->value("identity", Json()) == read_file_identity(files_, groups_file_name)) {
+      disk_id_ = saved->at("disk_id");
+    } else {
+      log_warning("member_state_restored");
+      request_save();
+    }
     groups_ = saved->at("groups");
     has_previous_placement_ = saved->at("has_previous_placement");
   } else if (files_.has_file(groups_file_name)) {
@@ -140,6 +147,13 @@ Task<> GroupTable::replace_disk_id() {
   return save();
 }
 
+void GroupTable::refresh_identity() {
+  if (identity_refresh_time_ <= loop_.now()) {
+    identity_refresh_time_ = std::max(loop_.now() + save_delay, identity_refresh_time_ + min_identity_refresh_interval);
+    identity_refresh_timer_ = loop_.schedule(identity_refresh_time_, [this] { request_save(); });
+  }
+}
+
 std::int64_t GroupTable::draw_id() { return 1 + static_cast<std::int64_t>(loop_.draw_uniform() * 0x1p52); }
 
 std::uint64_t GroupTable::compute_digest() const {
@@ -184,8 +198,11 @@ Task<> GroupTable::save() {
   const std::tuple snapshot(disk_id_, groups_, has_previous_placement_);
   co_await run_blocking(loop_, [&] {
     const auto& [disk_id, groups, has_previous_placement] = snapshot;
-    files_.write_json(groups_file_name,
-                      {{"disk_id", disk_id}, {"groups", groups}, {"has_previous_placement", has_previous_placement}});
+    files_.create_directory("members");
+    files_.write_json(groups_file_name, {{"disk_id", disk_id},
+                                         {"groups", groups},
+                                         {"has_previous_placement", has_previous_placement},
+                                         {"identity", reserve_file_identity(files_, groups_file_name)}});
   });
   saved_version_ = version;
 }

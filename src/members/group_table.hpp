@@ -9,6 +9,8 @@ namespace playhead {
 
 /// This host's disk id and its GroupState of every group, in the file "members/groups". Hosts copy each other's replica
 /// sets every few seconds. A stale set is harmless, because no quorum of it answers.
+///
+/// The file contains its own read_file_identity(), so a disk that was restored from a copy of its files gets a new id.
 class GroupTable {
  public:
   /// Blocks to read the file. Unless `has_fleet_history`, the file may be another fleet's, and is deleted.
@@ -50,6 +52,8 @@ class GroupTable {
   void update_state(int group, GroupState state);
   /// Takes effect at once, and returns when it is durable.
   Task<> replace_disk_id();
+  /// Call it after a write to a shard. It rewrites the file within seconds, because a restore skips unchanged files.
+  void refresh_identity();
   /// Returns when all earlier changes are durable. Concurrent calls share one write.
   Task<> save();
 
@@ -79,6 +83,8 @@ class GroupTable {
   std::int64_t version_ = 0;
   std::int64_t saved_version_ = 0;
   bool is_save_requested_ = false;
+  TimePoint identity_refresh_time_ = TimePoint::min();
+  Subscription identity_refresh_timer_;
   Semaphore save_lock_{loop_, 1};
   CallbackList<> callbacks_;
   Subscription host_changes_;

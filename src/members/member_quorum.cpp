@@ -149,7 +149,8 @@ bool MemberQuorum::is_quorum(const ReplicaSet& set, const Replies& replies, bool
     has_staying_reply = has_staying_reply || (is_served && is_staying);
     has_staying_replica = has_staying_replica || is_staying;
   }
-  // A retiring host counts as lost once its lease has ended, so the others may have moved the group without it.
+  // A move that was in progress can give a replica to a host that has just completed its retirement. That host counts
+  // as lost once its lease has ended, so the others may have moved the group without it.
   if (has_staying_replica && !has_staying_reply) {
     return false;
   }

@@ -112,6 +112,7 @@ Task<WithPayload<ShardReply>> MemberReplica::serve_write(WithPayload<ShardReques
     co_return WithPayload<ShardReply>{refusal};
   }
   const Timestamp latest = co_await shards_.join_text(shard, request.payload, request.body.is_whole_shard);
+  table_.refresh_identity();
   ShardReply reply = make_reply(request.body);
   reply.latest = latest;
   co_return WithPayload<ShardReply>{reply};

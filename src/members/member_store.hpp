@@ -21,7 +21,7 @@ class MemberStore {
     bool uses_etcd = true;
     /// The disk has run in this fleet before.
     bool has_fleet_history = true;
-    /// Returns whether an operator has retired or forgotten a host.
+    /// Returns whether a host has completed its retirement or been forgotten.
     std::function<bool(const HostId&)> is_retired;
     /// A divisor of `member_shard_count`, and part of the stored format.
     int group_count = 64;

@@ -7,7 +7,7 @@ namespace playhead {
 /// Decides from this host's view of the fleet where a group belongs. A wrong view costs moves, and no answer.
 class ReplicaPlanner {
  public:
-  /// Returns whether an operator has retired or forgotten a host.
+  /// Returns whether a host has completed its retirement or been forgotten.
   using RetirementCheck = std::function<bool(const HostId&)>;
   /// The disks of the hosts that have answered.
   using KnownDisks = std::map<HostId, DiskId>;

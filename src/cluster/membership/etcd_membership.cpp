@@ -221,11 +221,13 @@ void EtcdMembership::update_directory(const std::vector<HostDirectory::Registrat
     // The roster does not know yet of a host that has returned without etcd, whose incarnation is negative.
     const HostState state =
         hosts_.get_incarnation(host) < 0 ? HostState::member : roster_.find_state(host).value_or(HostState::member);
-    info.is_retiring = info.is_retiring || state == HostState::retired;
+    // A host that leaves before the end of its retirement may have the only copy of something, so it is lost.
+    info.is_retiring = state == HostState::retired;
     // The roster may lag behind a restart, so `stopped` counts only once the host's absence is certain.
     info.is_draining = info.is_draining || info.is_retiring || (state == HostState::stopped && is_absence_certain);
     if (info != hosts_.get_hosts().at(host)) {
-      // Its registration has come from a snapshot of etcd or of this disk, or from release 0.4.0.
+      // Its retirement was incomplete, or its registration has come from a snapshot of etcd or of this disk,
+      // or from release 0.4.0.
       hosts_.update_hosts({{info, hosts_.get_incarnation(host)}}, {});
     }
     // The upper bound keeps a host that loses its lease repeatedly from retaining dead ones.

@@ -42,6 +42,7 @@ class EtcdMembership {
   /// damaged.
   Task<> scrub_files();
   HostRegistration& get_registration() { return registration_; }
+  HostRoster& get_roster() { return roster_; }
   const HostRoster& get_roster() const { return roster_; }
   ReplicatedMap& get_roster_map() { return roster_.get_map(); }
 

@@ -103,11 +103,10 @@ void HostRoster::record_state(const HostId& host, HostState state) {
 }
 
 HostState HostRoster::get_local_state() const {
-  const HostInfo& host = hosts_.get_local_host();
-  if (!host.is_draining) {
+  if (!hosts_.get_local_host().is_draining) {
     return HostState::member;
   }
-  return host.is_retiring ? HostState::retired : HostState::stopped;
+  return is_retired_ ? HostState::retired : HostState::stopped;
 }
 
 Task<std::optional<ReplicatedMap::Change>> HostRoster::plan_local_state() {

@@ -13,9 +13,10 @@ enum class HostState {
   member,
   /// Its registration has ended without a drain.
   lost,
-  /// An operator has retired or forgotten it.
+  /// Its retirement has ended, or an operator has forgotten it.
   retired,
-  /// It has drained without being retired. It counts like a lost host; release 0.4.0 reads this as `member`.
+  /// It drains, or has left without a complete retirement. It counts like a lost host; release 0.4.0 reads this as
+  /// `member`.
   stopped,
 };
 // NOLINTNEXTLINE(modernize-avoid-c-arrays,modernize-type-traits,modernize-use-ranges)
@@ -42,7 +43,9 @@ class HostRoster : private ReplicatedMap::Mediator {
   /// start() belongs to another host, with a copy of the directory.
   void replace_host(HostId previous_host, Duration timeout);
 
-  /// Writes to etcd whether this host is a member, stops or retires.
+  /// Makes this host's state `retired`, because the fleet no longer needs its disk. Returns false if it already was.
+  bool mark_retired() { return !std::exchange(is_retired_, true); }
+  /// Writes to etcd whether this host is a member, drains or has retired.
   Task<> write_local_state();
   /// Call it once the directory and the map are current.
   void start();
@@ -88,6 +91,7 @@ class HostRoster : private ReplicatedMap::Mediator {
   /// The hosts that the next reconciliation checks.
   std::set<HostId> unchecked_hosts_;
   bool has_reconciled_ = false;
+  bool is_retired_ = false;
   Condition requested_{loop_};
   Subscription loss_subscription_ = hosts_.subscribe_losses(std::bind_front(&HostRoster::handle_loss, this));
 };

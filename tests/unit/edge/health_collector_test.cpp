@@ -127,6 +127,7 @@ TEST_F(HealthCollectorTest, RepeatedRequestsShareOneCollection) {
 TEST_F(HealthCollectorTest, KilledHostIsLostUntilItIsForgottenAndARetiredOneIsNot) {
   start_collectors(5);
   run_task(3, get_host(3).cluster.begin_retirement());
+  run_task(3, get_host(3).cluster.complete_retirement());
   run_task(3, get_host(3).cluster.leave());
   kill_host(3);
   kill_host(4);

@@ -72,6 +72,10 @@ Future<> MemberFleet::begin_retirement(int number) {
     while (co_await store.count_shards_awaiting_copies() > 0) {
       co_await host.loop.sleep_for(200ms);
     }
+    co_await host.cluster.complete_retirement();
+    while (host.cluster.count_unpublished_entries() > 0) {
+      co_await host.loop.sleep_for(200ms);
+    }
   };
   return start_task(get_host(number).loop, retire_host(get_host(number), stores.at(number)));
 }
@@ -83,6 +87,18 @@ bool MemberFleet::wait_until_settled(Duration timeout) {
     }
   }
   return false;
+}
+
+void MemberFleet::save_state(int number, bool is_block_snapshot) {
+  using std::filesystem::copy_options;
+  std::filesystem::copy(
+      get_data_directory(number) / "members", get_data_directory(number) / "old",
+      copy_options::recursive | (is_block_snapshot ? copy_options::create_hard_links : copy_options::none));
+}
+
+void MemberFleet::restore_state(int number) {
+  std::filesystem::remove_all(get_data_directory(number) / "members");
+  std::filesystem::rename(get_data_directory(number) / "old", get_data_directory(number) / "members");
 }
 
 void MemberFleet::write(int number, const std::string& record, int value, std::optional<Timestamp> written_at) {

@@ -29,6 +29,12 @@ class MemberFleet : public TestFleet {
   /// Returns whether the groups come to have the replicas that every running host expects.
   bool wait_until_settled(Duration timeout = 1min);
 
+  /// Copies the host's directory of members' state. A block device's snapshot keeps the files' inodes, as hard links
+  /// do.
+  void save_state(int number, bool is_block_snapshot);
+  /// Replaces that directory by the copy. The host must not run.
+  void restore_state(int number);
+
   void write(int number, const std::string& record, int value, std::optional<Timestamp> written_at = {});
   void write_records(int number, int count, int value);
   std::string read(int number, const std::string& record);

@@ -18,7 +18,7 @@ enum class Loss { none, empty_disk, damaged_file, forgotten_host, retirement, ol
 /// and every record must then be readable and writable.
 class HistoryRun : private MemberFleet {
  public:
-  explicit HistoryRun(std::uint64_t seed) : MemberFleet(seed), random_(seed) {
+  explicit HistoryRun(std::uint64_t seed) : MemberFleet(seed), random_(seed), is_block_snapshot_(seed % 3 > 0) {
     set_log_level("off");
     group_count = 2;
     cluster_options.lease_time_to_live = 3s;
@@ -54,7 +54,7 @@ class HistoryRun : private MemberFleet {
     loss_ = members_.size() > 1 ? static_cast<Loss>(draw_index(6)) : Loss::none;
     const int old_host = draw_member();
     if (loss_ == Loss::old_disk) {
-      std::filesystem::copy(get_data_directory(old_host) / "members", get_data_directory(old_host) / "old");
+      save_state(old_host, is_block_snapshot_);
     }
     restore_etcd_ = etcd.save_snapshot();
     const Duration max_delay = std::array<Duration, 3>{1ms, 60ms, 400ms}[draw_index(3)];
@@ -66,8 +66,7 @@ class HistoryRun : private MemberFleet {
     end_faults();
     if (loss_ == Loss::old_disk) {
       end_process(old_host);
-      std::filesystem::remove_all(get_data_directory(old_host) / "members");
-      std::filesystem::rename(get_data_directory(old_host) / "old", get_data_directory(old_host) / "members");
+      restore_state(old_host);
       start_process(old_host);
       run_load(2s);
       end_faults();
@@ -106,7 +105,7 @@ class HistoryRun : private MemberFleet {
 
   void add_host() {
     if (next_number_ < max_host_count) {
-      has_new_disk_ = true;
+      new_disks_.insert(get_host_id(next_number_));
       members_.insert(next_number_);
       start_process(next_number_++);
     }
@@ -150,13 +149,14 @@ class HistoryRun : private MemberFleet {
   }
 
   void disturb_etcd() {
+    const bool have_all_joined = std::ranges::all_of(members_, [this](int number) { return number < joined_count_; });
     if (const int kind = draw_index(3); kind == 0) {
       etcd.set_available(false);
     } else if (kind == 1) {
       restore_etcd_();
-    } else if (!has_new_disk_ && loss_ == Loss::none) {
-      // A host with a new disk would take this for a new fleet; see MemberLimitTest.
+    } else if (have_all_joined && loss_ == Loss::none) {
       etcd.erase_data();
+      has_erased_etcd_ = true;
       next_number_ = max_host_count;
     }
   }
@@ -174,7 +174,7 @@ class HistoryRun : private MemberFleet {
     if (loss == Loss::damaged_file) {
       std::ofstream(get_data_directory(number) / "members/journal", std::ios::app) << "damage";
     } else if (loss == Loss::empty_disk) {
-      has_new_disk_ = true;
+      new_disks_.insert(get_host_id(number));
       std::filesystem::remove_all(get_data_directory(number));
     } else {
       remove_host(number);
@@ -208,12 +208,18 @@ class HistoryRun : private MemberFleet {
     }
   }
 
+  /// Returns whether the host has seen exactly what the first host of a new fleet sees; see MemberLimitTest.
+  bool is_in_new_fleet(int number) {
+    return has_erased_etcd_ &&
+           std::ranges::includes(new_disks_, std::views::keys(get_host(number).membership.get_hosts()));
+  }
+
   void run_load(Duration duration) {
     for (const TimePoint end_time = time.now() + duration; time.now() < end_time;) {
       time.advance(draw_duration(200ms));
       supervise_hosts();
       const int number = draw_member();
-      if (!hosts.contains(number) || !starts_.at(number).is_ready()) {
+      if (!hosts.contains(number) || !starts_.at(number).is_ready() || is_in_new_fleet(number)) {
         continue;
       }
       const std::string record = get_record(draw_index(history_record_count));
@@ -265,7 +271,9 @@ class HistoryRun : private MemberFleet {
       }
       run_load(1s);
     }
-    has_new_disk_ = false;
+    joined_count_ = next_number_;
+    new_disks_.clear();
+    has_erased_etcd_ = false;
     for (int index = 0; index < history_record_count; ++index) {
       const std::array results{history_.start_read(draw_member(), get_record(index)),
                                history_.start_put(draw_member(), get_record(index))};
@@ -276,14 +284,17 @@ class HistoryRun : private MemberFleet {
   }
 
   std::mt19937_64 random_;
+  bool is_block_snapshot_;
   Duration skew_ = std::array<Duration, 4>{0s, 50ms, 1s, 1h}[draw_index(4)];
   MemberHistory history_{*this, skew_};
   /// The hosts that belong to the fleet, running or not.
   std::set<int> members_;
   std::set<int> removed_hosts_;
   int next_number_ = 0;
-  /// Since the fleet was last healthy.
-  bool has_new_disk_ = false;
+  int joined_count_ = 0;
+  /// Both since the fleet was last healthy.
+  std::set<HostId> new_disks_;
+  bool has_erased_etcd_ = false;
   Loss loss_ = Loss::none;
   std::function<void()> restore_etcd_;
   std::map<int, Future<>> starts_;

@@ -40,13 +40,6 @@ class ReplicaSetTest : public testing::Test, public MemberFleet {
     network.set_link_blocked(get_host_id(first), get_host_id(second), is_blocked);
     network.set_link_blocked(get_host_id(second), get_host_id(first), is_blocked);
   }
-  /// Replaces the host's directory of members' state by `source`, which need not exist.
-  void replace_state(int number, const std::filesystem::path& source = {}) {
-    std::filesystem::remove_all(get_data_directory(number) / "members");
-    if (!source.empty()) {
-      std::filesystem::rename(source, get_data_directory(number) / "members");
-    }
-  }
 };
 
 TEST_F(ReplicaSetTest, TheGroupsOfANewFleetShareTheWritesOfTheirFirstSets) {
@@ -159,17 +152,64 @@ TEST_F(ReplicaSetTest, AHostThatWasCutOffReadsNoOldValue) {
 TEST_F(ReplicaSetTest, AnOldDiskDoesNotOutvoteASlowerReplica) {
   fill_fleet(3);
   time.advance(5s);
-  const std::filesystem::path old_state = get_data_directory(0) / "old";
-  std::filesystem::copy(get_data_directory(0) / "members", old_state);
+  save_state(0, true);
   kill(2);
   write_records(0, record_count, 2);
   kill(0);
-  replace_state(0, old_state);
+  restore_state(0);
   network.set_added_delay([this](const HostId& sender, const HostId& /*receiver*/) {
     return sender == get_host_id(1) ? Duration(300ms) : Duration();
   });
   launch(2);
   start(0);
+  EXPECT_THAT(list_wrong_records(0), IsEmpty());
+}
+
+TEST_F(ReplicaSetTest, ADiskThatIsRestoredFromItsFilesHasNoVoteUntilItHasAllWrites) {
+  fill_fleet(3);
+  time.advance(10s);
+  save_state(0, false);
+  kill(2);
+  write_records(0, record_count, 2);
+  kill(0);
+  kill(1);
+  restore_state(0);
+  start(0);
+  start(2);
+  time.advance(15s);
+  EXPECT_EQ(count_refused_records(2), record_count);
+  start(1);
+  time.advance(15s);
+  kill(1);
+  EXPECT_THAT(list_wrong_records(2), IsEmpty());
+}
+
+TEST_F(ReplicaSetTest, ARestoreThatOverwritesOnlyTheChangedFilesIsDetected) {
+  fill_fleet(2);
+  time.advance(10s);
+  save_state(0, false);
+  write_records(0, record_count, 2);
+  time.advance(6s);
+  kill(0);
+  kill(1);
+  for (const auto& saved : std::filesystem::directory_iterator(get_data_directory(0) / "old")) {
+    const std::filesystem::path path = get_data_directory(0) / "members" / saved.path().filename();
+    if (read_file(path) != read_file(saved.path())) {
+      write_file(path, read_file(saved.path()));
+    }
+  }
+  start(0);
+  EXPECT_EQ(count_refused_records(0), record_count);
+}
+
+TEST_F(ReplicaSetTest, AFleetWhoseDisksAreAllCopiedKeepsItsRecords) {
+  fill_fleet(3);
+  stop({0, 1, 2});
+  for (const int number : {0, 1, 2}) {
+    save_state(number, false);
+    restore_state(number);
+  }
+  grow_to(3);
   EXPECT_THAT(list_wrong_records(0), IsEmpty());
 }
 
@@ -183,7 +223,7 @@ TEST_F(ReplicaSetTest, AnEmptyOrDamagedDiskHasNoVoteUntilItHasAllWrites) {
     if (is_damaged) {
       std::ofstream(get_data_directory(0) / "members/journal", std::ios::app) << "damage";
     } else {
-      replace_state(0);
+      std::filesystem::remove_all(get_data_directory(0) / "members");
     }
     start(0);
     start(2);
@@ -235,10 +275,28 @@ TEST_F(ReplicaSetTest, ARetiringHostThatIsCutOffAnswersNoReadAlone) {
   fill_fleet(2);
   set_isolated(1, true);
   run_task(1, get_host(1).cluster.begin_retirement());
+  run_task(1, get_host(1).cluster.complete_retirement());
   etcd.set_cut_off(get_host(1).loop, true);
   time.advance(40s);
   write_records(0, record_count, 2);
   EXPECT_EQ(count_refused_records(1), record_count);
+}
+
+TEST_F(ReplicaSetTest, TwoHostsThatCrashDuringTheirRetirementsStayReplicas) {
+  fill_fleet(3);
+  kill(2);
+  write_records(0, record_count, 2);
+  for (const int number : {0, 1}) {
+    run_task(number, get_host(number).cluster.begin_retirement());
+  }
+  kill(0);
+  kill(1);
+  start(2);
+  time.advance(1min);
+  EXPECT_EQ(count_refused_records(2), record_count);
+  start(0);
+  time.advance(30s);
+  EXPECT_THAT(list_wrong_records(2), IsEmpty());
 }
 
 TEST_F(ReplicaSetTest, AFleetWhoseHostsAllChangeTheirAddressesKeepsItsRecords) {
@@ -373,15 +431,14 @@ class MemberLimitTest : public ReplicaSetTest {
   }
 };
 
-TEST_F(MemberLimitTest, AnOldDiskHidesNoWriteWhileItsOtherReplicaIsDown) {
+TEST_F(MemberLimitTest, ARolledBackBlockDeviceHidesNoWriteWhileItsOtherReplicaIsDown) {
   fill_fleet(3);
-  const std::filesystem::path old_state = get_data_directory(0) / "old";
-  std::filesystem::copy(get_data_directory(0) / "members", old_state);
+  save_state(0, true);
   kill(2);
   write(0, "ada", 1);
   kill(0);
   kill(1);
-  replace_state(0, old_state);
+  restore_state(0);
   start(0);
   start(2);
   time.advance(15s);
@@ -410,23 +467,6 @@ TEST_F(MemberLimitTest, TwoHostsStoreWritesAgainOnceTheLostOneIsReplaced) {
   forget_host(1);
   time.advance(15s);
   write(0, "ada", 1);
-}
-
-TEST_F(MemberLimitTest, TwoHostsThatCrashDuringTheirRetirementsStayReplicas) {
-  fill_fleet(3);
-  kill(2);
-  write(0, "ada", 1);
-  for (const int number : {0, 1}) {
-    run_task(number, get_host(number).cluster.begin_retirement());
-  }
-  kill(0);
-  kill(1);
-  start(2);
-  time.advance(1min);
-  EXPECT_NONFATAL_FAILURE(expect_refusal_or(2, "1"), "stale read");
-  start(0);
-  time.advance(30s);
-  EXPECT_EQ(read(2, "ada"), "1");
 }
 
 }  // namespace

@@ -376,6 +376,7 @@ TEST_F(MembershipTest, HostThatRetiresDuringAnotherHostsOutageIsNotLost) {
   set_isolated(0, true);
   etcd.set_cut_off(get_host(0).loop, true);
   run_task(2, get_host(2).cluster.begin_retirement());
+  run_task(2, get_host(2).cluster.complete_retirement());
   run_task(2, get_host(2).cluster.leave());
   kill_host(2);
   time.advance(30s);
@@ -388,6 +389,21 @@ TEST_F(MembershipTest, HostThatRetiresDuringAnotherHostsOutageIsNotLost) {
   EXPECT_EQ(get_host(0).cluster.get_host_directory().get_fleet_size(), 2);
 }
 
+TEST_F(MembershipTest, HostThatLeavesBeforeItsRetirementIsCompleteIsLost) {
+  start_hosts(4);
+  time.advance(15s);
+  for (const int number : {2, 3}) {
+    run_task(number, get_host(number).cluster.begin_retirement());
+  }
+  run_task(2, get_host(2).cluster.leave());
+  kill_host(2);
+  kill_host(3);
+  time.advance(30s);
+
+  EXPECT_THAT(get_host(0).membership.get_lost_hosts(), ElementsAre(get_host_id(2), get_host_id(3)));
+  EXPECT_EQ(get_host(0).cluster.get_host_directory().get_fleet_size(), 4);
+}
+
 /// Host 2 of three has retired after a snapshot of etcd was saved.
 class RetirementTest : public MembershipTest {
  protected:
@@ -396,6 +412,7 @@ class RetirementTest : public MembershipTest {
     time.advance(15s);
     restore_etcd_ = etcd.save_snapshot();
     run_task(2, get_host(2).cluster.begin_retirement());
+    run_task(2, get_host(2).cluster.complete_retirement());
     run_task(2, get_host(2).cluster.leave());
     kill_host(2);
     time.advance(15s);
@@ -435,6 +452,7 @@ TEST_F(MembershipTest, RestoredRegistrationReplacesNoLostHost) {
   time.advance(2min);
   const auto restore_etcd = etcd.save_snapshot();
   run_task(2, get_host(2).cluster.begin_retirement());
+  run_task(2, get_host(2).cluster.complete_retirement());
   run_task(2, get_host(2).cluster.leave());
   kill_host(2);
   time.advance(15s);
@@ -483,6 +501,7 @@ TEST_F(MembershipTest, RestartsDoNotRenewThePeakFleetSize) {
   };
   const auto retire_host = [this](int number) {
     run_task(number, get_host(number).cluster.begin_retirement());
+    run_task(number, get_host(number).cluster.complete_retirement());
     run_task(number, get_host(number).cluster.leave());
     kill_host(number);
   };
@@ -699,6 +718,7 @@ class RosterTest : public MembershipTest {
 
   void stop_other_host() {
     run_task(1, get_host(1).cluster.begin_retirement());
+    run_task(1, get_host(1).cluster.complete_retirement());
     run_task(1, get_host(1).cluster.leave());
     kill_host(1);
     time.advance(15s);
