@@ -35,3 +35,15 @@ One run each, on a busy machine. The changes were not measured apart.
 | 19 viewers of `source` who need 63 of 100 Mbit/s seek at once. Stalls from 30 to 60 s later | 79 to 199 | 0 |
 | Mbit/s that their edge then receives, and sends | 95, and 46 to 59 | 64, and 64 |
 | The longest of 13 waits after a partition of a minute has ended | 4.0 s | 0.51 s |
+
+Six hosts at full cost with links of 1 Gbit/s, under a load that rises in steps and falls again; one run each, with the same seed.
+
+| | Before | After |
+|---|---|---|
+| Saved segments sent and received at 120 viewers a host, MB/s a host | 27.3 and 12.6 | 8.4 and 8.3 |
+| Stalled time at 60, 90 and 120 viewers a host, and back at 20 | 0.5, 5.9, 13.7 and 3.3% | 0.56, 3.9, 10.6 and 1.4% |
+| p90 of a seek in `source` at 90 viewers a host | 3.8 s | 1.9 s |
+| Starved waits | 519 | 328 |
+| Placement changes for a segment that was not lost | 19 | 0 |
+
+The links are then full of bytes that are played, so the remaining stalls need fewer admitted viewers.

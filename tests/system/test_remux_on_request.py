@@ -102,7 +102,11 @@ def test_film_that_exceeds_its_share_of_the_holders_links_is_saved(environment, 
     for index in range(6):
         assert viewing.fetch_segment(index) == synthetic_film.compute_reference("source", index)
     # Each holder's burst allows one segment, and the first was that of LAST_INDEX.
-    unsaved_count = len(holders) - 1
+    # On a busy machine, a holder has also taken that one from another, if its own first job was overtaken.
+    own_refusals = [
+        event for host in holders for event in host.list_events("unsaved_segment_refused", host=host.address)
+    ]
+    unsaved_count = len(holders) - 1 - sum(event["cause"]["error"] == "cancelled" for event in own_refusals)
     assert {event["index"] for event in fleet.list_events("segment_remuxed")} == {LAST_INDEX, *range(unsaved_count)}
     assert {event["index"] for event in list_saved_source(fleet)} == set(range(unsaved_count, 6))
 
