@@ -6,7 +6,7 @@ from harness.simulator import run_simulator
 
 # The checker judges these by delays of 2 s, which hosts exceed when they lack CPU time.
 # tests/unit/coordination/site_fault_test.cpp checks both, and the length of each wait, in virtual time.
-TIMED_VIOLATIONS = ("starved", "placement_changed")
+TIMED_VIOLATIONS = ("starved",)
 
 
 def run_workload(directory, duration_s, faults):
