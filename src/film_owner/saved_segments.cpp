@@ -11,6 +11,9 @@ constexpr std::int64_t listing_block_size = 64;
 constexpr std::int64_t protection_block_size = 4;
 /// For this long after it was saved, a segment may not have reached its replica hosts.
 constexpr Duration replication_allowance = 10s;
+/// A fetch that fails later than this has timed out at a host that answers pings. A silent host is suspected sooner.
+constexpr Duration min_fetch_timeout = 3500ms;
+constexpr Duration fetch_timeout_lifetime = 20s;
 
 }  // namespace
 
@@ -178,10 +181,30 @@ bool SavedSegments::is_omitted(const SegmentKey& key) const {
   return companion != companions_.end() && companion->second.omitted.contains(key.index);
 }
 
+Task<std::optional<Bytes>> SavedSegments::fetch_unless_lost(SegmentKey key) {
+  const TimePoint started_at = film_.loop.now();
+  FetchOptions options{.providers = find_encoder_hosts(key).value_or(std::vector<HostId>()),
+                       .is_exhaustive = true,
+                       .requires_certain_miss = true};
+  try {
+    co_return co_await film_.segments.fetch(key, std::move(options));
+  } catch (const Error& error) {
+    if (error.get_code() != ErrorCode::host_unreachable) {
+      throw;
+    }
+    const TimePoint now = film_.loop.now();
+    std::erase_if(fetch_timeouts_,
+                  [&](const auto& entry) { return entry.second + fetch_timeout_lifetime < started_at; });
+    if (now >= started_at + min_fetch_timeout && fetch_timeouts_.try_emplace(key, now).first->second > started_at) {
+      throw;
+    }
+  }
+  co_return std::nullopt;
+}
+
 Task<std::optional<Bytes>> SavedSegments::recover_segment(SegmentKey key) {
   const TimePoint started_at = film_.loop.now();
-  std::optional<Bytes> bytes = co_await film_.segments.fetch(
-      key, {.providers = find_encoder_hosts(key).value_or(std::vector<HostId>()), .is_exhaustive = true});
+  std::optional<Bytes> bytes = co_await fetch_unless_lost(key);
   if (bytes || is_omitted(key)) {
     co_return bytes;
   }

@@ -104,6 +104,9 @@ class SavedSegments {
   std::vector<SegmentRange> list_blocks(SegmentRange range, std::int64_t block_size) const;
   std::vector<TrackKey> list_job_tracks(const RenditionId& rendition) const;
   Task<SegmentSet> query_block(RenditionId rendition, SegmentRange block);
+  /// Returns nullopt if the segment is lost. A timeout may only mean a full link, so the first one throws
+  /// ErrorCode::host_unreachable.
+  Task<std::optional<Bytes>> fetch_unless_lost(SegmentKey key);
   Task<> list_block(RenditionId rendition, SegmentRange block);
   /// Erases the segments of `range` that `listed`, which was requested at `listed_at`, proves lost.
   void erase_unlisted_segments(const RenditionId& rendition, SegmentRange range, const SegmentSet& listed,
@@ -118,6 +121,8 @@ class SavedSegments {
   std::optional<RenditionId> default_audio_;
   std::map<RenditionId, Track> tracks_;
   std::map<RenditionId, CompanionTrack> companions_;
+  /// When a recent fetch of each segment first timed out.
+  std::map<SegmentKey, TimePoint> fetch_timeouts_;
   Subscription membership_subscription_;
 };
 

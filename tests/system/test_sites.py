@@ -4,8 +4,8 @@ import json
 
 from harness.simulator import run_simulator
 
-# The checker judges these by delays of 2 s, which hosts exceed when they lack CPU time.
-# tests/unit/coordination/site_fault_test.cpp checks both, and the length of each wait, in virtual time.
+# The checker judges this by a delay of 2 s, which hosts exceed when they lack CPU time.
+# tests/unit/coordination/site_fault_test.cpp checks it, and the length of each wait, in virtual time.
 TIMED_VIOLATIONS = ("starved",)
 
 

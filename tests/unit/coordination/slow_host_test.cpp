@@ -101,6 +101,30 @@ TEST_F(SlowOwnerTest, ChangesOfTheMembershipStartNoSecondHandoverDuringTheFirst)
   EXPECT_GT(handover_count, 1);
 }
 
+TEST_F(CoordinationTest, SavedSegmentIsLostOnlyAfterASecondFetchHasTimedOut) {
+  start_hosts(5);
+  const int owner = find_owner();
+  SegmentKey key = make_test_key(0);
+  while (std::ranges::count(cluster.find_replica_hosts(key), owner) > 0) {
+    ++key.index;
+  }
+  cluster.publish_segment(cluster.find_replica_hosts(key).front(), key);
+  advance_time(1s);
+  for (const int replica : cluster.find_replica_hosts(key)) {
+    cluster.get_host(replica).rpc->register_untyped_method(
+        "segments.fetch_segment", [&loop = get_host(replica).loop](const RpcMessage&, const RpcContext& context) {
+          return Future<RpcMessage>(loop).get(no_deadline, context.stop);
+        });
+  }
+  const auto recover_segment = [&] {
+    return cluster.run_task(owner, cluster.get_host(owner).rpc->call(cluster.get_host_id(owner), recover_segment_method,
+                                                                     {FilmId("film"), key}, {1min}));
+  };
+  open_viewing(owner, 5000);
+  EXPECT_THAT(recover_segment, testing::Throws<Error>(has_error_code(ErrorCode::host_unreachable)));
+  EXPECT_TRUE(recover_segment().empty());
+}
+
 class DistantSitesTest : public CoordinationTest {
  protected:
   DistantSitesTest() {
