@@ -116,3 +116,17 @@ The test starts its workers in advance, as a host does by default. A start on de
 
 The kernel may have no netem, and the simulator has no privileges, so its relays delay and stall the connections. `strace` can delay fsync, but slows every other system
 call too, which would make the host slow in two ways; a preloaded library does it instead.
+
+## A hold-down for suspicion
+
+With 30% of the packets lost between one site and the others, one answered ping ends each suspicion, and placement follows. This is still open. A prototype kept a host suspected until it had answered
+every ping within 200 ms for 15 s, doubling with each relapse within two minutes. It ran in virtual time: 12 hosts, 24 viewers, and TCP's doubling retransmission delays on the lossy links. No viewer stalled in any run.
+
+| Hold-down | Changes of placement, 35 to 135 s after the fault began | 135 to 235 s |
+|---|---|---|
+| None (two seeds) | 58, 93 | 67, 57 |
+| From the second suspicion of a host (two seeds) | 95, 84 | 0, 0 |
+| From the first (one seed) | 38 | 0 |
+
+So it does settle, but not within the 30 s that a fault excuses, presumably because each pair of hosts must find out for itself. It also delays a host's return after plain pauses, which was not measured, so it is not in the product.
+The next thing to try is evidence for a whole site, from its late pings.
