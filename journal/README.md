@@ -118,6 +118,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [Plain links](plain-links.md)
 - [Adaptive links](adaptive-links.md)
 - [What each player is offered](link-offers.md)
+- [Returning to `source` when no encoder is free](return-to-source.md)
 - [The hosts' holds and nginx's timeouts](link-timeouts.md)
 - [Stock viewers in the simulator](stock-viewers.md)
 - [Any host serves any link](link-failover.md)

@@ -65,3 +65,17 @@ it now needs a mean delay of 2 ms. One viewer in 2 s is admitted regardless, so 
 With that, seed 21 interrupted the first viewers for 0.05% of the time, against 33 and 22% before. No request timed out, 1,555 others were admitted, and 1,800 to 2,600 opens a second were refused. It is one run, at a load of 50 to 65
 where the earlier two had 150 or more, so it does not show how much the change gains by itself. In another, other processes took the hosts' core, requests timed out before the rush began, and the fleet collapsed as before (53%).
 Refusals that fill the core alone still do that, because they have the same priority as a playing viewer's requests.
+
+## A queue for opens
+
+The opens of new viewers now wait in `LowPriorityQueue`, from which the loop starts one in each pass. A statement takes some ten passes, so a backlog of any size delays it by about ten opens.
+An open that is still in a backlog after 0.6 s is refused by its HTTP thread, so its client does not time out and reconnect however slow the loop is.
+
+| Option | Verdict |
+|---|---|
+| Refuse at once above a count of opens in progress | A burst that the loop could take is refused, and a client without backoff returns sooner. Opens that wait for an index would fill the count |
+| The oldest open first | In a lasting rush each would start just before its refusal |
+| Refuse every open that has waited 0.6 s | A host that was only stalled would refuse its one viewer. So 32 must be waiting |
+| Accept connections on an HTTP thread | Not built. Batches of 64 bound the loop's delay too, and the listener stays on one thread |
+
+The HTTP threads still parse each request, so on a single core a rush still takes CPU time from the loop.

@@ -106,7 +106,17 @@ Task<> LinkClient::fetch_segment(RenditionId rendition, SegmentIndex index, Offe
     } else if (reply.error == "host_unreachable" || reply.error == "timeout") {
       link_->current_host = (link_->current_host + 1) % link_->base_urls.size();
     } else if (reply.error == "over_capacity") {
-      on_offer(reply.body.value("available_renditions", std::vector<RenditionId>()));
+      // When its lowest variant is refused, hls.js loads the whole keyframe interval in its highest.
+      const RenditionId source{std::string(source_rendition_name)};
+      if (reply.body.value("playing_rendition", RenditionId()) == source) {
+        for (SegmentIndex earlier = timeline_.find_seek_point(index); earlier < index && !can_use_source; ++earlier) {
+          co_await request_for_playback(source, earlier, stop);
+        }
+        selected = source;
+        start_time = loop.now();
+      } else {
+        on_offer(reply.body.value("available_renditions", std::vector<RenditionId>()));
+      }
     }
     co_await loop.sleep_for(reply.error == "abandoned" || reply.error == "hold_timeout" ? 0s : retry_delay, stop);
   }

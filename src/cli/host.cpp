@@ -20,6 +20,7 @@
 #include "core/future.hpp"
 #include "core/log.hpp"
 #include "core/process_limits.hpp"
+#include "edge/viewing/load_shedder.hpp"
 #include "encoder_host/host_health.hpp"
 #include "film_owner/idle_preparer.hpp"
 #include "indexing/film_scanner.hpp"
@@ -133,10 +134,15 @@ class Host {
       return host != membership_.get_hosts().end() && host->second.fleet_version == 0;
     });
     rpc_.limit_background_rate(std::bind_front(&Edge::get_background_rate, &edge_));
-    server_.start({.handle_request = std::bind_front(&Host::handle_request, this),
+    server_.start({.handle_request =
+                       [this](HttpRequest request, std::stop_token disconnected) {
+                         return handle_request(std::move(request), std::move(disconnected), loop_.now());
+                       },
                    .allows_upload = std::bind_front(&Edge::allows_upload, &edge_),
                    .accept_upgrade = std::bind_front(&SocketRpc::accept_upgrade, &rpc_),
-                   .resume_response = std::bind_front(&Host::resume_response, this)});
+                   .resume_response = std::bind_front(&Host::resume_response, this),
+                   .low_priority = {&is_open_of_new_viewer, std::bind_front(&Host::handle_request, this),
+                                    max_open_hold_time, &shed_queued_open}});
     log_info("listening", {{"address", server_.get_address().to_string()}, {"profile", info_.profile}});
     wait_for_signal();
     run_until_complete(loop_, serve_and_drain());
@@ -180,7 +186,7 @@ class Host {
     log_info("drain_finished");
   }
 
-  Task<HttpResponse> handle_request(HttpRequest request, std::stop_token disconnected) {
+  Task<HttpResponse> handle_request(HttpRequest request, std::stop_token disconnected, TimePoint received_at) {
     if (request.target == rpc_path) {
       co_return rpc_.refuse_plain_request(request);
     }
@@ -189,7 +195,7 @@ class Host {
     } catch (const Error&) {
       co_return refuse_while_starting(request);
     }
-    co_return co_await edge_.handle_request(std::move(request), std::move(disconnected));
+    co_return co_await edge_.handle_request(std::move(request), std::move(disconnected), received_at);
   }
 
   Task<HttpResponse> resume_response(HttpRequest request, HttpResponse rest, std::stop_token disconnected) {

@@ -50,6 +50,8 @@ struct ApiRequest {
   HttpRequest http;
   ParsedTarget target;
   std::stop_token disconnected;
+  /// Holds count from this time, so neither a queue nor a retry on the client's behalf extends them.
+  TimePoint received_at;
   /// The values of the route's "{name}" segments.
   std::map<std::string, std::string> path_parameters;
   TokenClaims claims;

@@ -165,7 +165,9 @@ struct Edge::Parts {
   SegmentDelivery delivery{host.loop,    host.segments, host.indexes, host.owners,
                            host.options, viewings,      generations,  link_homes};
   IntervalProgress interval_progress{rpc, link_homes};
-  LinkSteering link_steering{host.loop, host.catalogue, host.indexes, viewings, delivery, link_homes, progress};
+  SourceAnnouncements source_announcements{rpc, link_homes};
+  LinkSteering link_steering{host.loop, host.catalogue, host.indexes, viewings,
+                             delivery,  link_homes,     progress,     source_announcements};
   PlainLinkAdapter plain_links{host.loop, host.segments, delivery, link_steering, link_homes, interval_progress};
   RenditionFilter rendition_filter{host.loop, host.owners, host.segments};
   SeekPointFinder seek_points{host.indexes, host.owners};
@@ -205,9 +207,10 @@ Edge::Edge(EdgeDependencies dependencies) : parts_(std::make_unique<Parts>(std::
 
 Edge::~Edge() = default;
 
-Task<HttpResponse> Edge::handle_request(HttpRequest request, std::stop_token disconnected) {
+Task<HttpResponse> Edge::handle_request(HttpRequest request, std::stop_token disconnected,
+                                        std::optional<TimePoint> received_at) {
   const EdgeDependencies& host = parts_->host;
-  const TimePoint received_at = host.loop.now();
+  const TimePoint started_at = host.loop.now();
   const std::string origin(get_header(request.headers, "origin"));
   const HttpRequest credentials{
       .headers = {{"authorization", std::string(get_header(request.headers, "authorization"))}}};
@@ -216,12 +219,12 @@ Task<HttpResponse> Edge::handle_request(HttpRequest request, std::stop_token dis
     response = co_await dispatch_with_padding(
         host.loop,
         std::bind_front(&dispatch_or_redirect, std::ref(host.loop), std::cref(parts_->router), std::ref(parts_->access),
-                        host.options.hold_timeout),
+                        host.options.hold_timeout, received_at.value_or(started_at)),
         std::move(request), std::move(disconnected));
   } catch (const std::exception& exception) {
     response = refuse_request(Error::from_exception(exception), is_admin_request(credentials));
   }
-  const double hold_ms = 1000 * to_seconds(host.loop.now() - received_at);
+  const double hold_ms = 1000 * to_seconds(host.loop.now() - started_at);
   response.headers.insert({{"Server-Timing", fmt::format("hold;dur={:.1f}", hold_ms)},
                            {"X-Content-Type-Options", "nosniff"},
                            {"Vary", "Origin"}});
@@ -243,7 +246,7 @@ Task<HttpResponse> Edge::resume_response(HttpRequest http, HttpResponse rest, st
   const Router router(parts_->access, {route});
   for (ExponentialBackoff backoff(100ms, 1s);; co_await backoff.wait(parts_->host.loop, disconnected)) {
     try {
-      co_return co_await router.dispatch_request(http, disconnected);
+      co_return co_await router.dispatch_request(http, disconnected, parts_->host.loop.now());
     } catch (const Error& error) {
       // Until this host has the revocations, the error is retryable.
       if (!is_retryable(error.get_code())) {

@@ -62,8 +62,9 @@ class Edge {
   Edge& operator=(const Edge&) = delete;
   ~Edge();
 
-  /// Every failure becomes an error response.
-  Task<HttpResponse> handle_request(HttpRequest request, std::stop_token disconnected);
+  /// Every failure becomes an error response. `received_at` defaults to the time of the call.
+  Task<HttpResponse> handle_request(HttpRequest request, std::stop_token disconnected,
+                                    std::optional<TimePoint> received_at = {});
   /// Returns `rest`, the end of a plain link's response that the previous process has begun, subject to the link's
   /// access like any other response. Throws if that has ended.
   Task<HttpResponse> resume_response(HttpRequest http, HttpResponse rest, std::stop_token disconnected);

@@ -54,9 +54,10 @@ Router::Router(AccessControl& access, const std::vector<Route>& routes) : access
   }
 }
 
-Task<HttpResponse> Router::dispatch_request(HttpRequest http, std::stop_token disconnected) const {
+Task<HttpResponse> Router::dispatch_request(HttpRequest http, std::stop_token disconnected,
+                                            TimePoint received_at) const {
   ParsedTarget target = parse_target(http.target);
-  ApiRequest request{std::move(http), std::move(target), std::move(disconnected)};
+  ApiRequest request{std::move(http), std::move(target), std::move(disconnected), received_at};
   std::set<std::string> allowed_methods;
   for (const auto& [route, pattern] : routes_) {
     if (!matches_path(pattern, request.target.path_segments)) {

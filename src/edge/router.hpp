@@ -19,7 +19,7 @@ class Router {
   Router(AccessControl& access, const std::vector<Route>& routes);
 
   /// Answers OPTIONS itself, as a CORS preflight request.
-  Task<HttpResponse> dispatch_request(HttpRequest http, std::stop_token disconnected) const;
+  Task<HttpResponse> dispatch_request(HttpRequest http, std::stop_token disconnected, TimePoint received_at) const;
 
  private:
   struct ParsedRoute {

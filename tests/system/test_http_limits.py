@@ -125,7 +125,6 @@ def test_slow_readers_beyond_the_memory_limit_all_finish(environment, swarm, syn
         assert all(response.read() == expected for response in responses)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="refusing an open has the same priority as serving a viewer who plays")
 def test_statement_overtakes_a_backlog_of_opens_that_will_be_refused(environment, swarm):
     host = environment.start_host({"http.thread_count": 0, "encoder.simulated_cost": "skip"})
     viewing = host.open_viewing(host.add_film(swarm.torrent_path))
@@ -134,15 +133,17 @@ def test_statement_overtakes_a_backlog_of_opens_that_will_be_refused(environment
 
     with ExitStack() as stack:
         player, *newcomers = connections = [stack.enter_context(open_connection(host)) for _ in range(300)]
+        # It lists the connections in the order of their replies, however late this process runs.
+        replies = stack.enter_context(select.epoll())
         for connection in connections:
             exchange_bytes(connection, HEALTH_REQUEST)
+            replies.register(connection, select.EPOLLIN)
         host.pause()
         for connection in newcomers:
             connection.sendall(b"POST /v1/viewings HTTP/1.1\r\n\r\n")
         player.sendall(statement.encode())
         host.resume()
+        player.recv(1, socket.MSG_PEEK)
+        earlier_refusal_count = [descriptor for descriptor, _ in replies.poll(0)].index(player.fileno())
+        assert earlier_refusal_count < len(newcomers) / 2
         assert exchange_bytes(player, b"")[0] == 200
-        refusals = select.poll()
-        for connection in newcomers:
-            refusals.register(connection, select.POLLIN)
-        assert len(refusals.poll(0)) < len(newcomers) / 2

@@ -87,12 +87,12 @@ Task<HttpResponse> BrowseApi::list_titles(const ApiRequest& request) {
   const std::optional<MemberProgress> progress = co_await browser_.try_read_progress(request.claims);
   Titles titles;
   if (!request.claims.film) {
-    titles = co_await browser_.run_listing([&] { return index->select_titles(selection); });
+    titles = co_await browser_.run_listing(request.disconnected, [&] { return index->select_titles(selection); });
   } else if (const Film* film = index->find_film(*request.claims.film);
              film != nullptr && selection.query.matches(film->folded_title) && selection.is_series != true) {
     titles.push_back(film);
   }
-  co_return co_await make_response(co_await describe_page(request, std::move(titles), progress));
+  co_return co_await make_response(request, co_await describe_page(request, std::move(titles), progress));
 }
 
 Task<HttpResponse> BrowseApi::get_series(const ApiRequest& request) {
@@ -104,20 +104,21 @@ Task<HttpResponse> BrowseApi::get_series(const ApiRequest& request) {
   }
   const std::optional<MemberProgress> progress = co_await browser_.try_read_progress(request.claims);
   Json page = co_await describe_page(request, Titles(series->episodes.begin(), series->episodes.end()), progress);
-  co_await browser_.run_listing([&] {
+  co_await browser_.run_listing(request.disconnected, [&] {
     page.update(describe_series(*series, progress ? *progress : no_progress));
     page["next_film_id"] = index->choose_episode(*series, progress ? *progress : no_progress).id;
   });
-  co_return co_await make_response(std::move(page));
+  co_return co_await make_response(request, std::move(page));
 }
 
 Task<HttpResponse> BrowseApi::list_unfinished_films(const ApiRequest& request) {
   const auto index = co_await browser_.load_index();
   const std::optional<MemberProgress> progress = co_await browser_.read_progress(request.claims);
   std::vector<const Film*> films =
-      co_await browser_.run_listing([&] { return index->list_unfinished_films(*progress); });
+      co_await browser_.run_listing(request.disconnected, [&] { return index->list_unfinished_films(*progress); });
   std::erase_if(films, [&](const Film* film) { return request.claims.film.value_or(film->id) != film->id; });
-  co_return co_await make_response(co_await describe_page(request, Titles(films.begin(), films.end()), progress));
+  co_return co_await make_response(request,
+                                   co_await describe_page(request, Titles(films.begin(), films.end()), progress));
 }
 
 Task<HttpResponse> BrowseApi::get_member(const ApiRequest& request) {
@@ -145,7 +146,7 @@ Task<HttpResponse> BrowseApi::get_film_progress(const ApiRequest& request) {
       titles.push_back(next);
     }
   }
-  Json items = co_await describe_titles(titles, progress ? *progress : no_progress);
+  Json items = co_await describe_titles(request, titles, progress ? *progress : no_progress);
   if (items.empty() || items[0].at("film_id") != record->id.value) {
     throw make_missing_film_error(record->id);
   }
@@ -179,12 +180,12 @@ Task<Json> BrowseApi::describe_page(const ApiRequest& request, Titles titles,
   PageSelector page(request, default_page_size, max_page_size);
   std::erase_if(titles, [&page](const TitleIndex::Title* /*title*/) { return !page.select_match(); });
   Json body = {{"total_count", page.get_match_count()}, {"is_progress_known", progress.has_value()}};
-  body["items"] = co_await describe_titles(titles, progress ? *progress : no_progress);
+  body["items"] = co_await describe_titles(request, titles, progress ? *progress : no_progress);
   co_return body;
 }
 
 /// Leaves out a film that has been removed since the index was made.
-Task<Json> BrowseApi::describe_titles(const Titles& titles, const MemberProgress& progress) {
+Task<Json> BrowseApi::describe_titles(const ApiRequest& request, const Titles& titles, const MemberProgress& progress) {
   std::vector<std::shared_ptr<const FilmRecord>> records;
   for (const TitleIndex::Title* title : titles) {
     if (auto record = title->is_series ? nullptr : films_.catalogue.find_film(static_cast<const Film*>(title)->id)) {
@@ -195,7 +196,7 @@ Task<Json> BrowseApi::describe_titles(const Titles& titles, const MemberProgress
     }
   }
   Json films = co_await describe_films(films_, Role::viewer, records);
-  co_return co_await browser_.run_listing([&] {
+  co_return co_await browser_.run_listing(request.disconnected, [&] {
     Json items = Json::array();
     for (std::size_t next = 0; const TitleIndex::Title* title : titles) {
       if (title->is_series) {
@@ -210,8 +211,9 @@ Task<Json> BrowseApi::describe_titles(const Titles& titles, const MemberProgress
   });
 }
 
-Task<HttpResponse> BrowseApi::make_response(Json body) {
-  co_return co_await browser_.run_listing([&body] { return make_json_response(std::exchange(body, {})); });
+Task<HttpResponse> BrowseApi::make_response(const ApiRequest& request, Json body) {
+  co_return co_await browser_.run_listing(request.disconnected,
+                                          [&body] { return make_json_response(std::exchange(body, {})); });
 }
 
 }  // namespace playhead

@@ -23,8 +23,8 @@ class BrowseApi {
 
   /// Returns {"items", "total_count", "is_progress_known"} for the page of `titles` that `request` asks for.
   Task<Json> describe_page(const ApiRequest& request, Titles titles, const std::optional<MemberProgress>& progress);
-  Task<Json> describe_titles(const Titles& titles, const MemberProgress& progress);
-  Task<HttpResponse> make_response(Json body);
+  Task<Json> describe_titles(const ApiRequest& request, const Titles& titles, const MemberProgress& progress);
+  Task<HttpResponse> make_response(const ApiRequest& request, Json body);
 
   FilmApiContext& films_;
   TitleBrowser& browser_;

@@ -22,10 +22,11 @@ class TitleBrowser {
   /// Returns nullopt if the member's record is unreachable, so that films can still be listed and played.
   Task<std::optional<MemberProgress>> try_read_progress(const TokenClaims& claims);
 
-  /// Like run_blocking(), but listings leave most of the blocking threads to the segments.
+  /// Like run_blocking(), but listings leave most of the blocking threads to the segments. Throws
+  /// ErrorCode::cancelled if `disconnected` is requested while the listing waits for a thread.
   template <typename Work>
-  Task<std::invoke_result_t<Work>> run_listing(Work work) {
-    const Subscription permit = co_await listing_permits_.acquire();
+  Task<std::invoke_result_t<Work>> run_listing(std::stop_token disconnected, Work work) {
+    const Subscription permit = co_await listing_permits_.acquire(no_deadline, std::move(disconnected));
     co_return co_await run_blocking(loop_, std::move(work));
   }
 

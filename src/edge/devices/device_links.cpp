@@ -76,6 +76,13 @@ Task<HttpResponse> DeviceLinks::play_film(const DeviceRequest& request) {
     id = sign_link(request, *film, rendition,
                    attempt <= max_shared_attempt_count ? std::to_string(attempt) : generate_random_bytes(8));
   }
+  // A player of the film's own file may return here at each seek.
+  const std::string_view range = get_header(api.http.headers, "range");
+  if (range.empty() || range == "bytes=0-") {
+    if (!co_await viewing_api_.admit_link(api, id)) {
+      co_return refuse_request(make_shedding_error());
+    }
+  }
   std::string url;
   if (rendition == original_rendition) {
     url = co_await file_api_.find_file_url(id, film, api.disconnected);

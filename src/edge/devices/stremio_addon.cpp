@@ -131,7 +131,7 @@ Task<HttpResponse> StremioAddon::list_catalog(const DeviceRequest& request) {
   if (id == "continue") {
     progress = co_await browser_.read_progress(request.api.claims);
   }
-  co_return co_await browser_.run_listing([&] {
+  co_return co_await browser_.run_listing(request.api.disconnected, [&] {
     const std::vector<const Film*> unfinished = index->list_unfinished_films(progress);
     const std::vector<const Title*> titles = id == "continue"
                                                  ? std::vector<const Title*>(unfinished.begin(), unfinished.end())
@@ -152,7 +152,7 @@ Task<HttpResponse> StremioAddon::get_meta(const DeviceRequest& request) {
   if (!record) {
     throw Error(ErrorCode::not_found, fmt::format("the catalogue has no film or series '{:.100}'", id));
   }
-  co_return co_await browser_.run_listing([&] {
+  co_return co_await browser_.run_listing(request.api.disconnected, [&] {
     Json meta = describe_preview(request, *title);
     meta["background"] = meta.at("poster");
     if (!title->is_series) {
@@ -176,7 +176,7 @@ Task<HttpResponse> StremioAddon::get_meta(const DeviceRequest& request) {
 Task<HttpResponse> StremioAddon::list_streams(const DeviceRequest& request) {
   const auto index = co_await browser_.load_index();
   const std::string_view id = remove_json_extension(request.api.path_parameters.at("id"));
-  const std::vector<FilmId> films = co_await browser_.run_listing([&] {
+  const std::vector<FilmId> films = co_await browser_.run_listing(request.api.disconnected, [&] {
     const Title* own = find_title(*index, id);
     // The discs of a film are the episodes of a series here, and one film in Stremio's own catalogue.
     const auto has_imdb_id = [id, is_film = request.api.path_parameters.at("type") == "movie"](const Film& film) {

@@ -90,7 +90,7 @@ Task<HttpResponse> WebDavTree::list_properties(const DeviceRequest& request) {
   const std::size_t link_size = make_plain_link_file(request, FilmId()).size();
   append_properties(xml, node.film != nullptr ? href : href + "/", node.film, link_size);
   if (depth != "0") {
-    co_await browser_.run_listing([&] {
+    co_await browser_.run_listing(request.api.disconnected, [&] {
       xml.reserve(node.entries.size() * typical_response_size);
       for (const Title* entry : node.entries) {
         append_properties(xml, make_entry_url(href, *entry),
@@ -108,7 +108,7 @@ Task<HttpResponse> WebDavTree::get_content(const DeviceRequest& request) {
   if (node.film != nullptr) {
     co_return co_await get_link_file(request, *node.film);
   }
-  std::string playlist = co_await browser_.run_listing([&] {
+  std::string playlist = co_await browser_.run_listing(request.api.disconnected, [&] {
     const std::string url = make_node_url(request);
     std::string text = "#EXTM3U\n";
     for (const Title* entry : node.entries) {
@@ -144,10 +144,11 @@ Task<WebDavTree::Node> WebDavTree::find_node(const DeviceRequest& request, const
   }
   if (*directory == &unfinished_directory) {
     const MemberProgress progress = co_await browser_.read_progress(request.api.claims);
-    const auto films = co_await browser_.run_listing([&] { return index.list_unfinished_films(progress); });
+    const auto films =
+        co_await browser_.run_listing(request.api.disconnected, [&] { return index.list_unfinished_films(progress); });
     co_return Node{nullptr, std::vector<const Title*>(films.begin(), films.end())};
   }
-  co_return co_await browser_.run_listing([&] {
+  co_return co_await browser_.run_listing(request.api.disconnected, [&] {
     if (*directory != &recent_directory) {
       return Node{nullptr, index.select_titles({.is_series = *directory == &series_directory, .needs_ready = true})};
     }

@@ -19,7 +19,7 @@ Task<HttpResponse> FileApi::open_viewing(const ApiRequest& request) {
   const ViewingId id = decode_viewing_id(reply.at("viewing_id"));
   const auto film =
       co_await wait_for_ready_film(loop_, catalogue_, id.claims.film, hold_timeout_, request.disconnected);
-  reply.update(describe_files(id, *co_await load_files(film, request.disconnected)));
+  reply.update(describe_files(id, *co_await load_files(film, loop_.now() + hold_timeout_, request.disconnected)));
   co_return make_json_response(reply);
 }
 
@@ -39,10 +39,10 @@ Task<HttpResponse> FileApi::resume_file(const ApiRequest& request) {
 }
 
 Task<HttpResponse> FileApi::make_file_response(const ApiRequest& request, PlayerTraits player, bool is_resumed) {
-  const TimePoint deadline = loop_.now() + hold_timeout_;
+  const TimePoint deadline = request.received_at + hold_timeout_;
   const std::string& name = request.path_parameters.at("name");
   const auto [id, record] = co_await viewing_api_.resolve_viewing(request, true);
-  const std::shared_ptr<const FilmFiles> film = co_await load_files(record, request.disconnected);
+  const std::shared_ptr<const FilmFiles> film = co_await load_files(record, deadline, request.disconnected);
   const auto file = std::ranges::find(film->files, name, &LinkedFile::name);
   if (file == film->files.end()) {
     throw Error(ErrorCode::not_found, fmt::format("the film has no file '{:.100}'", name));
@@ -72,7 +72,8 @@ Task<HttpResponse> FileApi::make_file_response(const ApiRequest& request, Player
 
 Task<HttpResponse> FileApi::get_link_file(const ApiRequest& request) {
   const auto [id, film] = co_await viewing_api_.resolve_viewing(request, true);
-  const std::shared_ptr<const FilmFiles> files = co_await load_files(film, request.disconnected);
+  const std::shared_ptr<const FilmFiles> files =
+      co_await load_files(film, loop_.now() + hold_timeout_, request.disconnected);
   const std::string entry = format_vlc_selection(*files, request.get_query("default_audio")) +
                             format_vlc_selection(*files, request.get_query("default_subtitles")) +
                             make_file_url(id, files->files.front());
@@ -81,16 +82,17 @@ Task<HttpResponse> FileApi::get_link_file(const ApiRequest& request) {
 }
 
 Task<std::string> FileApi::find_file_url(ViewingId id, std::shared_ptr<const FilmRecord> film, std::stop_token stop) {
-  const std::shared_ptr<const FilmFiles> files = co_await load_files(std::move(film), std::move(stop));
+  const std::shared_ptr<const FilmFiles> files =
+      co_await load_files(std::move(film), loop_.now() + hold_timeout_, std::move(stop));
   co_return make_file_url(id, files->files.front());
 }
 
 Task<std::shared_ptr<const FileApi::FilmFiles>> FileApi::load_files(std::shared_ptr<const FilmRecord> film,
-                                                                    std::stop_token stop) {
+                                                                    TimePoint deadline, std::stop_token stop) {
   if (auto cached = films_.find({film->id, film->get_track_profile()})) {
     co_return *std::move(cached);
   }
-  co_await indexes_.load_timeline(film, loop_.now() + hold_timeout_, stop);
+  co_await indexes_.load_timeline(film, deadline, stop);
   const std::shared_ptr<const MediaIndex> media =
       co_await indexes_.load_media_index(film->id, film->get_track_profile(), stop);
   const TorrentDescription torrent = co_await catalogue_.load_torrent(film->id);

@@ -58,7 +58,8 @@ class FileApi {
 
   Task<HttpResponse> make_file_response(const ApiRequest& request, PlayerTraits player, bool is_resumed);
   /// Throws ErrorCode::hold_timeout if the film's index takes too long.
-  Task<std::shared_ptr<const FilmFiles>> load_files(std::shared_ptr<const FilmRecord> film, std::stop_token stop);
+  Task<std::shared_ptr<const FilmFiles>> load_files(std::shared_ptr<const FilmRecord> film, TimePoint deadline,
+                                                    std::stop_token stop);
   /// Returns {"file_url", "size_bytes", "subtitle_urls", "file_tracks"}.
   Json describe_files(const ViewingId& id, const FilmFiles& film) const;
   std::string make_file_url(const ViewingId& id, const LinkedFile& file) const;

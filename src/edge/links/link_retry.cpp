@@ -1,5 +1,6 @@
 #include "edge/links/link_retry.hpp"
 
+#include "core/exponential_backoff.hpp"
 #include "edge/links/link_upgrader.hpp"
 #include "edge/links/stock_players.hpp"
 #include "edge/viewing/media_api.hpp"
@@ -7,8 +8,6 @@
 
 namespace playhead {
 namespace {
-
-constexpr Duration retry_interval = 200ms;
 
 bool is_file_request(const HttpRequest& request) {
   return get_target_path(request.target).find("/original/") != std::string_view::npos;
@@ -39,9 +38,10 @@ Task<> wait_before_retry(EventLoop& loop, AccessControl& access, Duration delay,
 
 /// Follows a redirect to another segment on the player's behalf, and turns one to the same URL into its refusal.
 /// One to the link's successor is passed on, because that has other bytes.
-Task<HttpResponse> dispatch_without_redirects(const Router& router, HttpRequest request, std::stop_token disconnected) {
+Task<HttpResponse> dispatch_without_redirects(EventLoop& loop, const Router& router, HttpRequest request,
+                                              std::stop_token disconnected) {
   for (;;) {
-    HttpResponse response = co_await router.dispatch_request(request, disconnected);
+    HttpResponse response = co_await router.dispatch_request(request, disconnected, loop.now());
     if (response.status != 307 || is_successor_location(response.headers.at("Location"))) {
       co_return response;
     }
@@ -85,13 +85,14 @@ HttpResponse redirect_after_hold(const HttpRequest& request, const Error& error)
 }
 
 Task<HttpResponse> dispatch_or_redirect(EventLoop& loop, const Router& router, AccessControl& access,
-                                        Duration hold_timeout, HttpRequest request, std::stop_token disconnected) {
+                                        Duration hold_timeout, TimePoint received_at, HttpRequest request,
+                                        std::stop_token disconnected) {
   if (!is_link_request(request)) {
-    co_return co_await router.dispatch_request(std::move(request), std::move(disconnected));
+    co_return co_await router.dispatch_request(std::move(request), std::move(disconnected), received_at);
   }
   const PlayerTraits player = identify_player(request);
   if (!player.follows_media_redirects) {
-    co_return co_await dispatch_without_redirects(router, std::move(request), std::move(disconnected));
+    co_return co_await dispatch_without_redirects(loop, router, std::move(request), std::move(disconnected));
   }
   if (!player.resumes_file && has_read_timeout(request) && is_file_request(request)) {
     co_return lift_read_timeout({});
@@ -99,24 +100,22 @@ Task<HttpResponse> dispatch_or_redirect(EventLoop& loop, const Router& router, A
   // A load balancer follows the redirect on the player's behalf.
   const bool follows_redirect =
       player.follows_redirect_after_seek || !is_file_request(request) || has_read_timeout(request);
+  const TimePoint started_at = loop.now();
   const TimePoint deadline =
-      loop.now() + (follows_redirect ? std::min(hold_timeout, player.max_hold) : link_progress_timeout);
+      started_at + (follows_redirect ? std::min(hold_timeout, player.max_hold) : link_progress_timeout);
   std::optional<HttpResponse> redirect;
+  ExponentialBackoff backoff(100ms, 400ms);
   do {
-    bool lacks_revocations = false;
     try {
-      co_return co_await router.dispatch_request(request, disconnected);
+      co_return co_await router.dispatch_request(request, disconnected, follows_redirect ? started_at : loop.now());
     } catch (const std::runtime_error& exception) {
-      const Error error = Error::from_exception(exception);
-      redirect = redirect_link_request(request, error);
+      redirect = redirect_link_request(request, Error::from_exception(exception));
       if (!redirect) {
         throw;
       }
-      lacks_revocations = error.get_code() == ErrorCode::no_quorum;
     }
-    const Duration delay = follows_redirect && !lacks_revocations ? hold_timeout : retry_interval;
-    co_await wait_before_retry(loop, access, delay, deadline, disconnected);
-  } while (!follows_redirect && loop.now() < deadline && !disconnected.stop_requested());
+    co_await wait_before_retry(loop, access, backoff.take_delay(loop), deadline, disconnected);
+  } while (loop.now() < deadline && !disconnected.stop_requested());
   co_return *std::move(redirect);
 }
 

@@ -15,9 +15,11 @@ bool has_read_timeout(const HttpRequest& request);
 /// Returns the redirect to the same URL that ends a hold. If the player would not follow it, such a load balancer does.
 HttpResponse redirect_after_hold(const HttpRequest& request, const Error& error);
 
-/// Dispatches `request`. Instead of an error for which redirect_link_request() has a redirect, it returns that once a
-/// retry can succeed, or after `hold_timeout`, since players follow only a few.
+/// Dispatches `request`. It retries an error for which redirect_link_request() has a redirect, and returns that only
+/// after `hold_timeout`, since players follow only a few. Such a request's hold counts from the call, and any other's
+/// from `received_at`.
 Task<HttpResponse> dispatch_or_redirect(EventLoop& loop, const Router& router, AccessControl& access,
-                                        Duration hold_timeout, HttpRequest request, std::stop_token disconnected);
+                                        Duration hold_timeout, TimePoint received_at, HttpRequest request,
+                                        std::stop_token disconnected);
 
 }  // namespace playhead

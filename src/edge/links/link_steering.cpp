@@ -15,7 +15,15 @@ constexpr Duration subtitle_grace_period = 400ms;
 /// The same for a kept film, from the request on.
 constexpr Duration kept_subtitle_grace_period = 1500ms;
 constexpr Duration timeline_timeout = 500ms;
+/// A player whose connection does not carry `source` leaves it sooner.
+constexpr std::int64_t sustained_entry_count = 3;
 constexpr const char* playing_rendition_detail = "playing_rendition";
+
+bool offers_source(const Error& error) {
+  return error.get_code() == ErrorCode::over_capacity &&
+         std::ranges::count(error.get_details().value("available_renditions", std::vector<RenditionId>()),
+                            source_rendition) > 0;
+}
 
 void count_playback(const PlaybackReport& report) {
   const PlaybackMetrics& metrics = get_playback_metrics();
@@ -29,7 +37,8 @@ void count_playback(const PlaybackReport& report) {
 bool is_probe_refusal(const Error& error) { return error.get_details().contains(playing_rendition_detail); }
 
 LinkSteering::LinkSteering(EventLoop& loop, Catalogue& catalogue, FilmIndexes& indexes, ViewingTable& viewings,
-                           SegmentDelivery& delivery, LinkHomes& homes, ProgressRecorder& progress)
+                           SegmentDelivery& delivery, LinkHomes& homes, ProgressRecorder& progress,
+                           SourceAnnouncements& announcements)
     : loop_(loop),
       catalogue_(catalogue),
       indexes_(indexes),
@@ -37,6 +46,7 @@ LinkSteering::LinkSteering(EventLoop& loop, Catalogue& catalogue, FilmIndexes& i
       delivery_(delivery),
       homes_(homes),
       progress_(progress),
+      announcements_(announcements),
       report_request_(homes, "link.report_request", std::bind_front(&LinkSteering::steer_reported_request, this)) {}
 
 Task<LinkSteering::Outcome> LinkSteering::steer_request(SegmentRequest request, LinkRequestFacts facts) {
@@ -101,13 +111,38 @@ Task<LinkSteering::Outcome> LinkSteering::steer_locally(SegmentRequest request, 
     infer_statement(viewings_, loop_, request.id, *decision.statement);
   }
   if (facts.is_saved) {
+    record_source_entry(request, facts, *link);
     co_return Outcome{true};
   }
   link->changed.notify_all();
   if (is_subtitles) {
     co_return co_await wait_for_subtitles(request, *link);
   }
-  co_return Outcome{true, co_await delivery_.deliver_segment(request)};
+  try {
+    Bytes made = co_await delivery_.deliver_segment(request);
+    record_source_entry(request, facts, *link);
+    co_return Outcome{true, std::move(made)};
+  } catch (const Error& error) {
+    if (!facts.can_return_to_source || !offers_source(error) || !announcements_.is_announced(request.id.key) ||
+        std::exchange(link->is_returning_to_source, true)) {
+      throw;
+    }
+    Json details = error.get_details();
+    details[playing_rendition_detail] = source_rendition;
+    throw Error(error.get_code(), error.what(), details);
+  }
+}
+
+void LinkSteering::record_source_entry(const SegmentRequest& request, const LinkRequestFacts& facts, Link& link) {
+  if (request.key.track.rendition != source_rendition || request.id.claims.plain_rendition != auto_rendition ||
+      facts.is_preview) {
+    return;
+  }
+  link.is_returning_to_source = false;
+  const SegmentIndex entry = request.film->info.timeline.find_decoding_start(source_rendition, request.key.index);
+  if (std::exchange(link.last_source_entry, entry) != entry && ++link.source_entry_count == sustained_entry_count) {
+    announcements_.announce_link(request.id);
+  }
 }
 
 std::shared_ptr<LinkSteering::Link> LinkSteering::get_link(const SegmentRequest& request) {

@@ -3,6 +3,7 @@
 #include "core/future.hpp"
 #include "core/lru_cache.hpp"
 #include "edge/links/link_policy.hpp"
+#include "edge/links/source_announcements.hpp"
 #include "edge/progress/progress_recorder.hpp"
 #include "edge/viewing/segment_delivery.hpp"
 
@@ -17,10 +18,14 @@ struct LinkRequestFacts {
   bool is_abandoned = false;
   /// See ProgressRecorder::record_link_read().
   Timestamp received_at = 0;
+  /// The player may be refused for lack of an encoder if it has sustained `source`. See journal/return-to-source.md.
+  bool can_return_to_source = false;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LinkRequestFacts, is_saved, is_preview, is_abandoned, received_at)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LinkRequestFacts, is_saved, is_preview, is_abandoned, received_at,
+                                                can_return_to_source)
 
-/// Returns whether LinkSteering has refused a request as a probe, so that a retry on the player's behalf is wrong.
+/// Returns whether LinkSteering has refused a request because the link is in another rendition, so that a retry on the
+/// player's behalf is wrong.
 bool is_probe_refusal(const Error& error);
 
 /// The one position source of each plain link: it carries out the decisions of the link's LinkPolicy. That happens
@@ -32,7 +37,8 @@ class LinkSteering {
   using Outcome = WithPayload<bool>;
 
   LinkSteering(EventLoop& loop, Catalogue& catalogue, FilmIndexes& indexes, ViewingTable& viewings,
-               SegmentDelivery& delivery, LinkHomes& homes, ProgressRecorder& progress);
+               SegmentDelivery& delivery, LinkHomes& homes, ProgressRecorder& progress,
+               SourceAnnouncements& announcements);
 
   /// Returns at once for a saved segment, and otherwise when the segment has been made. `request.film` must have its
   /// complete timeline.
@@ -46,6 +52,10 @@ class LinkSteering {
     Subscription idle_timer;
     /// Requested, and then replaced, when the playhead changes its rendition.
     std::stop_source video_changed;
+    std::int64_t source_entry_count = 0;
+    std::optional<SegmentIndex> last_source_entry;
+    /// Set by a refusal of the lowest variant. A player that repeats the request instead would fail at a second one.
+    bool is_returning_to_source = false;
   };
 
   struct ReportedRequest {
@@ -58,6 +68,8 @@ class LinkSteering {
 
   Task<Outcome> steer_reported_request(HomeCall call, ReportedRequest reported);
   Task<Outcome> steer_locally(SegmentRequest request, LinkRequestFacts facts);
+  /// Call it for each request that gets its segment.
+  void record_source_entry(const SegmentRequest& request, const LinkRequestFacts& facts, Link& link);
   std::shared_ptr<Link> get_link(const SegmentRequest& request);
   Task<LinkDecision> wait_for_decision(const SegmentRequest& request, Link& link, LinkPolicy::Ticket ticket);
   void restart_idle_timer(const ViewingId& id, Link& link);
@@ -72,6 +84,7 @@ class LinkSteering {
   SegmentDelivery& delivery_;
   LinkHomes& homes_;
   ProgressRecorder& progress_;
+  SourceAnnouncements& announcements_;
   HomeMethod<ReportedRequest, Outcome> report_request_;
   LruCache<ViewerKey, std::shared_ptr<Link>> links_{20'000};
 };

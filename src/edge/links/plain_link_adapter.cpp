@@ -4,6 +4,7 @@
 #include "edge/api_request.hpp"
 #include "edge/links/gradual_writer.hpp"
 #include "edge/links/link_translation.hpp"
+#include "edge/links/segment_lookahead.hpp"
 #include "media/mp4_fragment.hpp"
 #include "media/silent_segment.hpp"
 #include "media/source_segment.hpp"
@@ -16,6 +17,10 @@ namespace {
 constexpr Duration stream_poll_interval = 20ms;
 /// nginx passes a response on only when a buffer of this size is full, and mpv gives up after 60 s without a byte.
 constexpr std::size_t padding_size = 64 << 10;
+/// The lowest variant waits this much longer for an encoder than the others, because a player may never return to it.
+constexpr Duration return_delay = 1s;
+/// For all responses of a host. They count in http.max_unsent_response_bytes, and stay below half of its default.
+constexpr std::int64_t max_retained_bytes = 96 << 20;
 
 /// Waits for `part`. Throws any other failure than the end of its hold.
 Task<bool> has_hold_expired(Future<Bytes> part, std::stop_token disconnected) {
@@ -32,8 +37,11 @@ Task<bool> has_hold_expired(Future<Bytes> part, std::stop_token disconnected) {
 
 /// Returns whether the player should choose another rendition instead of waiting.
 bool is_switch_refusal(const Error& error, TimePoint now, const SourceFormat& format) {
+  if (is_probe_refusal(error)) {
+    return true;
+  }
   if (error.get_code() != ErrorCode::over_capacity || now < format.switch_refusal_time) {
-    return is_probe_refusal(error);
+    return false;
   }
   const auto available = error.get_details().value("available_renditions", std::vector<RenditionId>());
   return std::ranges::find_first_of(available, format.fallback_videos) != available.end();
@@ -111,12 +119,27 @@ Task<MeasuredRange> PlainLinkAdapter::measure_range(SegmentRequest request, Segm
   const Subscription progress = track_progress(request, range, format);
   request.key.index = range.begin;
   MeasuredRange measured{request, format};
+  SegmentLookahead lookahead(loop_, segments_, request, range.end, choose_fetch_options(request));
   for (; request.key.index < range.end; ++request.key.index) {
-    const Bytes part = co_await deliver_part(request, range, format);
-    measured.total_size += measured.segment_sizes.emplace_back(std::ssize(part));
+    request.fetched = lookahead.take_next_fetch();
+    Bytes bytes = co_await deliver_part(request, range, format);
+    request.fetched.reset();
+    MeasuredPart part = co_await measure_part(request, std::move(bytes));
+    measured.total_size += measured.parts->emplace_back(std::move(part)).size;
   }
   record_response(request, range);
   co_return measured;
+}
+
+Task<MeasuredPart> PlainLinkAdapter::measure_part(const SegmentRequest& request, Bytes bytes) {
+  const std::int64_t size = std::ssize(bytes);
+  MeasuredPart part{size};
+  if (*retained_byte_count_ + size <= max_retained_bytes) {
+    *retained_byte_count_ += size;
+    part.retention = Subscription([total = retained_byte_count_, size] { *total -= size; });
+    part.bytes = co_await request.admit_bytes(std::move(bytes));
+  }
+  co_return part;
 }
 
 BodyStream PlainLinkAdapter::open_range(MeasuredRange range, ByteRange bytes) {
@@ -255,26 +278,33 @@ Task<> PlainLinkAdapter::begin_part(SegmentRequest request, SegmentIndex end, So
 
 Task<> PlainLinkAdapter::write_range(MeasuredRange range, ByteRange bytes, BodyStream::Writer write) {
   SegmentRequest& request = range.request;
-  const SegmentIndex end = request.key.index + std::ssize(range.segment_sizes);
+  const SegmentIndex end = request.key.index + std::ssize(*range.parts);
   const Subscription progress = track_progress(request, {request.key.index, end}, range.format);
   std::int64_t offset = 0;
-  for (const std::int64_t size : range.segment_sizes) {
-    if (const ByteRange selected = bytes.intersect({offset, offset + size}); !selected.empty()) {
-      std::optional<Bytes> stored = co_await segments_.fetch(request.key, {});
-      if (!stored) {
-        request.deadline = loop_.now() + link_progress_timeout;
-        stored = co_await deliver_part(request, {request.key.index, request.key.index + 1},
-                                       {.fills_damaged_audio = range.format.fills_damaged_audio});
+  for (MeasuredPart& measured : *range.parts) {
+    MeasuredPart part = std::exchange(measured, {measured.size});
+    if (const ByteRange selected = bytes.intersect({offset, offset + part.size}); !selected.empty()) {
+      if (part.bytes.empty()) {
+        part.bytes = co_await fetch_part_again(request, range.format);
       }
       co_await begin_part(request, end, range.format);
-      Bytes part = format_segment(request, *stored, range.format);
-      stored.reset();
-      part = co_await request.admit_bytes(std::move(part));
-      co_await write(part.slice(selected.begin - offset, selected.size()));
+      co_await write(part.bytes.slice(selected.begin - offset, selected.size()));
     }
-    offset += size;
+    offset += part.size;
     ++request.key.index;
   }
+}
+
+Task<Bytes> PlainLinkAdapter::fetch_part_again(SegmentRequest request, const SourceFormat& format) {
+  std::optional<Bytes> stored = co_await segments_.fetch(request.key, {});
+  if (!stored) {
+    request.deadline = loop_.now() + link_progress_timeout;
+    stored = co_await deliver_part(request, {request.key.index, request.key.index + 1},
+                                   {.fills_damaged_audio = format.fills_damaged_audio});
+  }
+  Bytes part = format_segment(request, *stored, format);
+  stored.reset();
+  co_return co_await request.admit_bytes(std::move(part));
 }
 
 Task<> PlainLinkAdapter::write_parts(SegmentRequest request, SegmentRange range, SourceFormat format,
@@ -330,30 +360,41 @@ Task<Bytes> PlainLinkAdapter::deliver_part(SegmentRequest request, SegmentRange 
   co_return Bytes();
 }
 
-Task<Bytes> PlainLinkAdapter::retry_until_deadline(const SegmentRequest& request, const SourceFormat& format) {
+Task<Bytes> PlainLinkAdapter::retry_until_deadline(SegmentRequest request, const SourceFormat& format) {
   for (ExponentialBackoff backoff(100ms, 400ms);;) {
     try {
-      co_return co_await steer_and_deliver(request, false);
+      const bool can_return = format.can_return_to_source && loop_.now() >= format.switch_refusal_time + return_delay;
+      co_return co_await steer_and_deliver(request, {.can_return_to_source = can_return});
     } catch (const Error& error) {
       if (!is_retryable(error.get_code()) || loop_.now() >= request.deadline ||
           is_switch_refusal(error, loop_.now(), format)) {
         throw;
       }
     }
+    request.fetched.reset();
     co_await backoff.wait(loop_, request.disconnected);
   }
 }
 
-Task<Bytes> PlainLinkAdapter::steer_and_deliver(SegmentRequest request, bool is_preview) {
-  const FetchOptions options{.is_viewer_waiting =
-                                 sought_intervals_.record_request(request.id.key, request.film->info.timeline,
-                                                                  request.key.track.rendition, request.key.index)};
-  const std::optional<Bytes> saved = co_await delivery_.fetch_saved_segment(request, options, {});
+FetchOptions PlainLinkAdapter::choose_fetch_options(const SegmentRequest& request) {
+  return {.is_viewer_waiting = sought_intervals_.record_request(request.id.key, request.film->info.timeline,
+                                                                request.key.track.rendition, request.key.index)};
+}
+
+Task<Bytes> PlainLinkAdapter::steer_and_deliver(SegmentRequest request, LinkRequestFacts facts) {
+  FetchOptions options = choose_fetch_options(request);
+  std::optional<Bytes> saved;
+  if (const auto fetched = std::exchange(request.fetched, std::nullopt)) {
+    saved = co_await fetched->get(request.deadline);
+  } else {
+    saved = co_await delivery_.fetch_saved_segment(request, std::move(options), {});
+  }
   if (saved && request.disconnected.stop_requested()) {
     // Beside an abandoned request, its replacement in another rendition would look like a probe.
     co_return *saved;
   }
-  const auto [is_in_time, made] = co_await steering_.steer_request(request, {saved.has_value(), is_preview});
+  facts.is_saved = saved.has_value();
+  const auto [is_in_time, made] = co_await steering_.steer_request(request, facts);
   if (saved || !is_in_time || !made.empty()) {
     co_return saved.value_or(made);
   }

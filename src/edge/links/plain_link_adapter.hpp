@@ -31,6 +31,8 @@ struct SourceFormat {
   /// From then on, ErrorCode::over_capacity is passed on if one of `fallback_videos` is available.
   TimePoint switch_refusal_time = no_deadline;
   std::vector<RenditionId> fallback_videos;
+  /// The request is for the lowest transcode, from a player that tries its highest variant if that is refused.
+  bool can_return_to_source = false;
   /// NAL units that precede the first sample of each segment of a transcode, for a player with another init segment.
   std::string parameter_sets;
   /// Bytes that precede the segment `prefixed_index`.
@@ -45,11 +47,20 @@ struct Preroll {
   SegmentIndex first_shown;
 };
 
-/// Consecutive segments that have been saved. `request` names the first.
+/// One segment of a response, in the response's format.
+struct MeasuredPart {
+  std::int64_t size = 0;
+  /// Empty unless the part is retained until it is written. Otherwise it is fetched again then.
+  Bytes bytes;
+  Subscription retention;
+};
+
+/// Consecutive segments that are available. `request` names the first.
 struct MeasuredRange {
   SegmentRequest request;
   SourceFormat format;
-  std::vector<std::int64_t> segment_sizes;
+  /// Copies share them, so that writing a part releases it.
+  std::shared_ptr<std::vector<MeasuredPart>> parts = std::make_shared<std::vector<MeasuredPart>>();
   std::int64_t total_size = 0;
 };
 
@@ -70,11 +81,13 @@ class PlainLinkAdapter {
   /// segment that is so late that a player which waits for it would delay the picture.
   Task<Bytes> deliver_segment(SegmentRequest request, SourceFormat format);
   /// Returns the requested segment for a player that shows only its first frame, and may be playing elsewhere.
-  Task<Bytes> deliver_preview(SegmentRequest request) { return steer_and_deliver(std::move(request), true); }
-  /// Waits like deliver_segment() for each segment in `range` of the request's track, but keeps only their sizes.
+  Task<Bytes> deliver_preview(SegmentRequest request) {
+    return steer_and_deliver(std::move(request), {.is_preview = true});
+  }
+  /// Waits like deliver_segment() for each segment in `range` of the request's track, which it fetches concurrently.
   /// Leaves out any damaged segment but the first.
   Task<MeasuredRange> measure_range(SegmentRequest request, SegmentRange range, SourceFormat format);
-  /// Returns `bytes` of the concatenated segments. The body holds one segment at a time.
+  /// Returns `bytes` of the concatenated segments. Besides retained parts, the body holds one segment at a time.
   BodyStream open_range(MeasuredRange range, ByteRange bytes);
   /// Streams `range`, and returns once the first segment is there, so that the player
   /// decodes while the others are made. Each further hold ends in padding. The body is aborted if a segment fails.
@@ -109,6 +122,10 @@ class PlainLinkAdapter {
   Task<> write_parts(SegmentRequest request, SegmentRange range, SourceFormat format, Duration hold_timeout, Bytes part,
                      BodyStream::Writer write);
   Task<> write_range(MeasuredRange range, ByteRange bytes, BodyStream::Writer write);
+  /// Retains `bytes` if the host's retained parts have room for them.
+  Task<MeasuredPart> measure_part(const SegmentRequest& request, Bytes bytes);
+  Task<Bytes> fetch_part_again(SegmentRequest request, const SourceFormat& format);
+  FetchOptions choose_fetch_options(const SegmentRequest& request);
   void record_response(const SegmentRequest& request, SegmentRange range);
   /// Until the result is destroyed, an end of this process leaves `range` to the next one.
   Subscription track_progress(const SegmentRequest& request, SegmentRange range, const SourceFormat& format);
@@ -116,8 +133,8 @@ class PlainLinkAdapter {
   Task<> begin_part(SegmentRequest request, SegmentIndex end, SourceFormat format);
   Task<Bytes> deliver_admitted_part(SegmentRequest request, SegmentRange range, SourceFormat format);
   Task<Bytes> deliver_part(SegmentRequest request, SegmentRange range, SourceFormat format);
-  Task<Bytes> retry_until_deadline(const SegmentRequest& request, const SourceFormat& format);
-  Task<Bytes> steer_and_deliver(SegmentRequest request, bool is_preview);
+  Task<Bytes> retry_until_deadline(SegmentRequest request, const SourceFormat& format);
+  Task<Bytes> steer_and_deliver(SegmentRequest request, LinkRequestFacts facts);
 
   EventLoop& loop_;
   SegmentService& segments_;
@@ -128,6 +145,8 @@ class PlainLinkAdapter {
   SoughtIntervals sought_intervals_;
   /// Each response in progress has a reference.
   std::shared_ptr<const void> response_token_ = std::make_shared<int>();
+  /// A response may outlive this object.
+  std::shared_ptr<std::int64_t> retained_byte_count_ = std::make_shared<std::int64_t>();
   bool is_video_held_ = false;
   bool is_streaming_allowed_ = true;
   std::int64_t stream_count_ = 0;

@@ -27,7 +27,8 @@ PlayerTraits identify_player(const HttpRequest& request) {
   const std::string_view user_agent = get_header(request.headers, "user-agent");
   if (user_agent.starts_with("AppleCoreMedia/")) {
     // It gives up on a segment after about one target duration, which is at least 6 s.
-    return {.follows_media_redirects = false,
+    return {.survives_refusal_of_lowest_variant = false,
+            .follows_media_redirects = false,
             .needs_single_video_codec = false,
             .has_content_steering = true,
             .max_hold = 5s};

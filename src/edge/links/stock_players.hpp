@@ -45,6 +45,8 @@ struct PlayerTraits {
   /// It chooses another variant when a segment is refused with `switch_status`. Any other player waits.
   bool can_switch = true;
   int switch_status = 503;
+  /// With `can_switch`. It then tries a higher variant, or repeats the request.
+  bool survives_refusal_of_lowest_variant = true;
   /// Apple's authoring rules forbid redirects of media requests.
   bool follows_media_redirects = true;
   bool is_mpv = false;

@@ -75,7 +75,7 @@ HostAssigner::HostAssigner(Rpc& rpc, Membership& membership, const Revocations& 
   });
 }
 
-Task<HostAssignment> HostAssigner::assign_hosts(FilmId film) {
+Task<HostAssignment> HostAssigner::assign_hosts(FilmId film, Duration timeout) {
   const std::vector<HostId> ranked = draw_ranked_candidates(film);
   std::vector<HostId> sampled = sample_candidates(ranked);
   std::vector<HostId> candidates = ranked;
@@ -93,7 +93,9 @@ Task<HostAssignment> HostAssigner::assign_hosts(FilmId film) {
   const ParallelCalls<LoadProbeReply> probes(rpc_, membership_);
   probes.start_calls(candidates, probe_method, reservation);
   const std::map<HostId, LoadProbeReply>& replies = probes.get_replies();
-  co_await probes.wait_until([&] { return replies.size() >= assigned_host_count; });
+  co_await probes.wait_until([&] { return replies.size() > assigned_host_count / 2; });
+  co_await probes.wait_until([&] { return replies.size() >= assigned_host_count; },
+                             std::max(timeout, sampled_candidate_timeout));
   co_await probes.wait_for_hosts(sampled, sampled_candidate_timeout);
   co_await probes.wait_for_hosts(candidates, ranked_candidate_timeout);
   for (const HostId& host : candidates) {
@@ -101,6 +103,7 @@ Task<HostAssignment> HostAssigner::assign_hosts(FilmId film) {
       full_hosts_.insert(host);
     }
   }
+  const std::set probed_hosts(candidates.begin(), candidates.end());
   std::erase_if(candidates, [&](const HostId& host) { return !replies.contains(host); });
   if (candidates.empty()) {
     throw Error(ErrorCode::no_quorum, "no host has answered the request for a viewing");
@@ -119,7 +122,14 @@ Task<HostAssignment> HostAssigner::assign_hosts(FilmId film) {
   const auto& fleet = membership_.get_hosts();
   if (candidates.size() > assigned_host_count / 2 && fleet.size() >= assigned_host_count) {
     std::vector<HostId> choices = order_replica_choices(assignment.hosts.front(), candidates, replies);
-    fill_replica_set(assignment.hosts, membership_.spread_hosts(std::to_string(reservation), std::move(choices)));
+    const std::string key = std::to_string(reservation);
+    fill_replica_set(assignment.hosts, membership_.spread_hosts(key, choices));
+    if (assignment.hosts.size() < assigned_host_count) {
+      const auto is_unprobed = [&](const HostInfo& host) { return !probed_hosts.contains(host.id); };
+      std::ranges::copy(membership_.rank_eligible_hosts(key, distant_sample_size, is_unprobed),
+                        std::back_inserter(choices));
+      fill_replica_set(assignment.hosts, membership_.spread_hosts(key, std::move(choices)));
+    }
     fill_replica_set(assignment.hosts, fleet | std::views::keys);
   }
   for (const HostId& host : assignment.hosts) {

@@ -40,8 +40,9 @@ class HostAssigner {
   HostAssigner(Rpc& rpc, Membership& membership, const Revocations& revocations, ViewingTable& viewings,
                LoadShedder& shedder, std::int64_t target_viewing_count, std::uint64_t seed);
 
-  /// Returns three hosts, or one if the fleet has fewer or only one answers.
-  Task<HostAssignment> assign_hosts(FilmId film);
+  /// Returns three hosts, or one if the fleet has fewer or only one answers. Once a majority of them has answered, it
+  /// waits for a further reply until `timeout`, or until the sampled candidates' timeout if that is longer.
+  Task<HostAssignment> assign_hosts(FilmId film, Duration timeout);
 
  private:
   /// Ranks the hosts of this host's site that are not slow.

@@ -23,12 +23,16 @@ HostId LinkHomes::find_home(const ViewingId& id, const std::set<HostId>& exclude
   if (is_serving_viewers(membership_, first) && !excluded.contains(first)) {
     return first;
   }
-  for (const HostId& host : membership_.rank_eligible_hosts(id.key.value, max_successor_count, &can_serve_viewers)) {
+  for (const HostId& host : list_successors(id)) {
     if (!excluded.contains(host)) {
       return host;
     }
   }
   return rpc_.get_local_host();
+}
+
+std::vector<HostId> LinkHomes::list_successors(const ViewingId& id) const {
+  return membership_.rank_eligible_hosts(id.key.value, max_successor_count, &can_serve_viewers);
 }
 
 Task<std::optional<RpcMessage>> LinkHomes::call_remote_home(const ViewingId& id, const char* method, Json request,

@@ -18,6 +18,8 @@ class LinkHomes {
 
   /// Returns the local host if every other candidate is in `excluded`.
   HostId find_home(const ViewingId& id, const std::set<HostId>& excluded = {}) const;
+  /// Returns the hosts that become the home in turn, which may include the host in `id`.
+  std::vector<HostId> list_successors(const ViewingId& id) const;
   bool is_local_home(const ViewingId& id) const { return is_local(find_home(id)); }
   bool is_local(const HostId& host) const { return host == rpc_.get_local_host(); }
 

@@ -4,6 +4,7 @@
 
 #include "core/log.hpp"
 #include "core/metrics.hpp"
+#include "edge/api_request.hpp"
 
 namespace playhead {
 namespace {
@@ -12,10 +13,10 @@ namespace {
 constexpr int probe_yield_count = 10;
 constexpr Duration max_queueing_delay = 20ms;
 constexpr Duration probe_interval = 20ms;
-/// Below the second after which a player gives up. The hold also slows a client that retries without backoff.
-constexpr Duration max_hold_time = 600ms;
 /// For this long after a refusal, opens are released one by one, since each viewer begins by filling its buffer.
 constexpr Duration shedding_duration = 2s;
+/// Opens are held after this many long delays in a row. A single one may be a preemption of the thread.
+constexpr int required_long_delay_count = 2;
 /// Held opens are released after this many short delays in a row.
 constexpr int required_short_delay_count = 5;
 /// With this many new viewers held, their refusals are a load of their own. Once the loop is saturated they time out
@@ -31,6 +32,21 @@ prometheus::Counter& shed_open_counter =
 
 }  // namespace
 
+Error make_shedding_error() { return {ErrorCode::over_capacity, "this host lacks the CPU time for a further viewer"}; }
+
+bool is_open_of_new_viewer(const HttpRequest& request) {
+  return request.method == "POST" && request.target == "/v1/viewings" &&
+         request.body.find("has_played") == std::string::npos;
+}
+
+HttpResponse shed_queued_open() {
+  shed_open_counter.Increment();
+  HttpResponse response = refuse_request(make_shedding_error());
+  // Only the loop knows the fleet's origins, and this refusal is the same for every client.
+  response.headers.insert({{"Access-Control-Allow-Origin", "*"}, {"X-Content-Type-Options", "nosniff"}});
+  return response;
+}
+
 Task<Duration> measure_queueing_delay(EventLoop& loop) {
   const TimePoint start_time = loop.now();
   for (int count = 0; count < probe_yield_count; ++count) {
@@ -40,14 +56,19 @@ Task<Duration> measure_queueing_delay(EventLoop& loop) {
 }
 
 Task<bool> LoadShedder::check_overload() {
-  if (!is_monitoring_ && co_await probe_delay_() > max_queueing_delay && !std::exchange(is_monitoring_, true)) {
+  for (int count = 0; count < required_long_delay_count && !is_monitoring_; ++count) {
+    if (co_await probe_delay_() <= max_queueing_delay) {
+      co_return is_monitoring_;
+    }
+  }
+  if (!std::exchange(is_monitoring_, true)) {
     loop_.spawn(monitor_delay());
   }
-  co_return is_monitoring_;
+  co_return true;
 }
 
-Task<bool> LoadShedder::admit_open(bool has_played) {
-  const TimePoint deadline = loop_.now() + max_hold_time;
+Task<bool> LoadShedder::admit_open(bool has_played, TimePoint received_at) {
+  const TimePoint deadline = received_at + max_open_hold_time;
   if (!co_await check_overload()) {
     co_return true;
   }

@@ -82,14 +82,18 @@ SourceFormat choose_format(const ApiRequest& request, const SegmentRequest& segm
                            (text.starts_with(span_name_prefix) && segment.key.track.rendition == source_rendition);
   const bool can_switch =
       kind == RenditionKind::video && segment.id.claims.plain_rendition == auto_rendition && player.can_switch;
+  const RenditionId& rendition = segment.key.track.rendition;
+  std::vector<RenditionId> fallbacks =
+      can_switch ? list_fallback_videos(player, segment.film->info, rendition) : std::vector<RenditionId>();
+  const bool is_lowest_transcode = can_switch && rendition != source_rendition && fallbacks.empty();
   return {.needs_positive_offsets = kind == RenditionKind::video && is_interval && player.is_libavformat,
           .all_frames_lead = segment.key.track.rendition == source_rendition ? player.all_frames_lead : std::nullopt,
           .hidden = name.hidden,
           .fills_damaged_audio = kind == RenditionKind::audio && name.range.size() > 1,
           .clips_cues = kind == RenditionKind::subtitles && player.needs_clipped_cues,
           .switch_refusal_time = can_switch ? now + switch_refusal_delay : no_deadline,
-          .fallback_videos = can_switch ? list_fallback_videos(player, segment.film->info, segment.key.track.rendition)
-                                        : std::vector<RenditionId>()};
+          .fallback_videos = std::move(fallbacks),
+          .can_return_to_source = is_lowest_transcode && player.survives_refusal_of_lowest_variant};
 }
 
 /// Returns the redirect by which a plain link's player continues after `error` for segment `index`, or throws `error`.
@@ -253,7 +257,7 @@ Task<HttpResponse> MediaApi::get_init_segment(const ApiRequest& request) {
 }
 
 Task<HttpResponse> MediaApi::get_segment(const ApiRequest& request) {
-  const TimePoint deadline = loop_.now() + std::min(hold_timeout_, identify_player(request.http).max_hold);
+  const TimePoint deadline = request.received_at + std::min(hold_timeout_, identify_player(request.http).max_hold);
   const auto [id, film] = co_await viewing_api_.resolve_viewing_locally(request);
   const Generation generation = id.claims.plain_rendition ? first_generation : parse_generation(request);
   const Rendition& rendition = get_requested_rendition(request, id.claims, film->info);

@@ -142,7 +142,9 @@ Task<ViewedFilm> ViewingApi::resolve_viewing_locally(const ApiRequest& request, 
   refuse_if_in_minority(id);
   std::shared_ptr<const FilmRecord> film = catalogue_.find_film(id.claims.film);
   if (!film || film->state != FilmState::ready) {
-    film = co_await wait_for_ready_film(loop_, catalogue_, id.claims.film, options_.hold_timeout, request.disconnected);
+    film =
+        co_await wait_for_ready_film(loop_, catalogue_, id.claims.film,
+                                     request.received_at + options_.hold_timeout - loop_.now(), request.disconnected);
   }
   if (film->get_source_tag() != get_source_tag(id.claims.profile)) {
     throw Error(ErrorCode::not_found, "the viewing's film has been removed, and its id now names other files");
@@ -153,15 +155,24 @@ Task<ViewedFilm> ViewingApi::resolve_viewing_locally(const ApiRequest& request, 
   co_return ViewedFilm{std::move(id), std::move(film)};
 }
 
+Task<bool> ViewingApi::admit_link(const ApiRequest& request, const ViewingId& id) {
+  if (viewings_.find_viewing(id.key)) {
+    co_return true;
+  }
+  co_return co_await shedder_.admit_open(false, request.received_at);
+}
+
 Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
   const TimePoint deadline = loop_.now() + options_.hold_timeout;
   const RequestBody body(request.http.body);
   const FilmId film_id(body.get_string("film_id"));
   request.require_film_access(film_id);
   const bool has_played = is_set(body, "has_played");
-  if (request.disconnected.stop_requested() || !co_await shedder_.admit_open(has_played)) {
-    co_return refuse_request({ErrorCode::over_capacity, "this host lacks the CPU time for a further viewer"});
+  if (request.disconnected.stop_requested() || !co_await shedder_.admit_open(has_played, request.received_at)) {
+    co_return refuse_request(make_shedding_error());
   }
+  // A player expects to wait for a film that is not ready, so that time does not count.
+  const Duration remaining_hold_time = request.received_at + max_open_hold_time - loop_.now();
   const auto film =
       co_await wait_for_ready_film(loop_, catalogue_, film_id, options_.hold_timeout, request.disconnected);
   Statement statement = parse_opening_statement(body, film->info);
@@ -174,7 +185,8 @@ Task<HttpResponse> ViewingApi::open_viewing(const ApiRequest& request) {
   }
 
   // The probes, the index and the owner's seek point each take a round trip between sites.
-  const Future<HostAssignment> pending_assignment = start_task(loop_, assigner_.assign_hosts(film_id));
+  const Future<HostAssignment> pending_assignment =
+      start_task(loop_, assigner_.assign_hosts(film_id, remaining_hold_time));
   if (body.contains("min_s") || body.contains("max_s")) {
     const auto get_bound_s = [&](const std::string& name) {
       constexpr double limit = std::numeric_limits<int>::max();

@@ -32,6 +32,9 @@ class ViewingApi {
   /// The same without asking the viewing's other hosts, for a caller that exchanges its statement with them anyway.
   Task<ViewedFilm> resolve_viewing_locally(const ApiRequest& request, bool is_for_original = false) const;
 
+  /// For a link that is made without open_viewing(). Returns false if it is shed, which one that this host knows is
+  /// not.
+  Task<bool> admit_link(const ApiRequest& request, const ViewingId& id);
   Task<HttpResponse> open_viewing(const ApiRequest& request);
   Task<HttpResponse> find_seek_point(const ApiRequest& request);
   Task<HttpResponse> accept_statement(const ApiRequest& request, Timestamp received_at);

@@ -41,13 +41,20 @@ constexpr std::size_t paced_write_size = 256 * 1024;
 constexpr Duration stream_burst_duration = 2500ms;
 constexpr int switching_protocols_status = 101;
 constexpr std::string_view last_chunk = "0\r\n\r\n";
+/// Fewer requests of low priority wait for a loop that is stalled, not overloaded, so none of them is shed.
+constexpr std::size_t min_shed_backlog_size = 32;
 
+/// `queued_at` is set for a request of low priority.
 Task<HttpResponse> call_request_handler(const HttpHandlers& handlers, HttpRequest request,
-                                        std::optional<FileDescriptor> upgraded_socket, std::stop_token disconnected) {
+                                        std::optional<FileDescriptor> upgraded_socket, std::stop_token disconnected,
+                                        std::optional<TimePoint> queued_at) {
   try {
     if (upgraded_socket) {
       handlers.accept_upgrade(request, std::move(*upgraded_socket));
       co_return HttpResponse{.status = switching_protocols_status};
+    }
+    if (queued_at) {
+      co_return co_await handlers.low_priority.handle_request(std::move(request), std::move(disconnected), *queued_at);
     }
     co_return co_await handlers.handle_request(std::move(request), std::move(disconnected));
   } catch (const std::exception& exception) {
@@ -265,9 +272,31 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     if (is_head) {
       request.method = "GET";
     }
-    return run_on_loop(answer_request(call_request_handler(server_->handlers, std::move(request),
-                                                           std::move(upgraded_socket), disconnected_.get_token()),
-                                      parser.keep_alive(), is_head));
+    const LowPriorityHandlers& low_priority = server_->handlers.low_priority;
+    const std::optional<TimePoint> queued_at = low_priority.matches_request && low_priority.matches_request(request)
+                                                   ? std::optional(std::chrono::steady_clock::now())
+                                                   : std::nullopt;
+    auto answer = answer_request(call_request_handler(server_->handlers, std::move(request), std::move(upgraded_socket),
+                                                      disconnected_.get_token(), queued_at),
+                                 parser.keep_alive(), is_head);
+    return queued_at ? run_or_shed(std::move(answer)) : run_on_loop(std::move(answer));
+  }
+
+  /// Like run_on_loop(), for the answer to a request of low priority.
+  Task<std::optional<HttpResponse>> run_or_shed(Task<std::optional<HttpResponse>> answer) {
+    const auto result = std::make_shared<std::optional<HttpResponse>>();
+    begin_wait_for_loop();
+    const LowPriorityQueue::Ticket ticket =
+        server_->low_priority_queue->push_task(deliver_result(std::move(answer), result, shared_from_this()));
+    asio::steady_timer shed_timer(executor_, server_->handlers.low_priority.max_queueing_time);
+    shed_timer.async_wait([self = shared_from_this(), ticket, result](const boost::system::error_code& error) {
+      if (!error && self->server_->low_priority_queue->try_remove_task(ticket, min_shed_backlog_size)) {
+        *result = self->server_->handlers.low_priority.shed_request();
+        self->result_signal_.cancel();
+      }
+    });
+    co_await wait_for_loop();
+    co_return std::move(*result);
   }
 
   /// Replaces the `deferred_body` of `response` with a body, which `reservation` counts. Returns false if that fails.
@@ -521,15 +550,23 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   /// Runs `task`, which must not throw, on the loop, and resumes on this connection's thread with its result.
   template <typename T>
   Task<T> run_on_loop(Task<T> task) {
+    const auto result = std::make_shared<T>();
+    begin_wait_for_loop();
+    server_->loop.spawn(deliver_result(std::move(task), result, shared_from_this()));
+    co_await wait_for_loop();
+    co_return std::move(*result);
+  }
+
+  void begin_wait_for_loop() {
     set_waiting_for_client(false);
     watch_for_disconnect();
-    const auto result = std::make_shared<T>();
-    server_->loop.spawn(deliver_result(std::move(task), result, shared_from_this()));
+  }
+
+  Task<> wait_for_loop() {
     boost::system::error_code cancellation;
     co_await result_signal_.async_wait(asio::redirect_error(asio::use_awaitable, cancellation));
     socket_.cancel();
     set_waiting_for_client(true);
-    co_return std::move(*result);
   }
 
   template <typename T>

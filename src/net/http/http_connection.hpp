@@ -4,6 +4,7 @@
 
 #include "net/http/connection_table.hpp"
 #include "net/http/http_server.hpp"
+#include "net/http/low_priority_queue.hpp"
 #include "net/http/response_memory.hpp"
 #include "net/http/stored_socket.hpp"
 
@@ -20,6 +21,7 @@ struct HttpServerState {
       ResponseMemory::Options{options.max_unsent_response_bytes, options.max_spilled_response_bytes,
                               options.spill_directory},
       std::bind_front(&ConnectionTable::close_oldest_responses, &connections));
+  std::shared_ptr<LowPriorityQueue> low_priority_queue = std::make_shared<LowPriorityQueue>(loop);
   std::atomic<bool> is_stopping = false;
   std::atomic<std::int64_t> active_request_count = 0;
   /// Requested by HttpServer::store_unresumable_responses().

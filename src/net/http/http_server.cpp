@@ -16,6 +16,9 @@
 namespace playhead {
 namespace {
 
+/// A suspension lasts a whole pass of the loop, so on a busy host one for each connection would let the backlog grow.
+constexpr std::size_t accept_batch_size = 64;
+
 struct IoThread {
   ~IoThread() { io_context.stop(); }
 
@@ -93,8 +96,6 @@ class HttpServer::Listener {
     for (std::size_t index = 0; self->acceptor.is_open();) {
       Socket socket(self->select_io_context(index));
       boost::system::error_code error;
-      // A suspension lasts a whole iteration of the loop, so on a busy host one per connection would let the backlog
-      // grow.
       self->acceptor.accept(socket, error);
       if (error == asio::error::would_block) {
         const Future<> readable(loop);
@@ -103,7 +104,9 @@ class HttpServer::Listener {
       } else if (!error) {
         backoff.reset();
         serve_http_connection(self->state, std::move(socket));
-        ++index;
+        if (++index % accept_batch_size == 0) {
+          co_await loop.sleep_for({});
+        }
       } else {
         log_warning("accept_failed", {{"reason", error.message()}});
         co_await backoff.wait(loop);

@@ -26,6 +26,18 @@ struct HttpServerOptions {
 
 void declare_settings(HttpServerOptions& options, Settings& settings);
 
+/// For requests that yield to all others; see LowPriorityQueue.
+struct LowPriorityHandlers {
+  /// Thread-safe. If it is null, no request has low priority.
+  std::function<bool(const HttpRequest&)> matches_request;
+  /// Replaces HttpHandlers::handle_request. It also gets the time at which the request was read.
+  std::function<Task<HttpResponse>(HttpRequest, std::stop_token, TimePoint)> handle_request;
+  /// A request that is still in a backlog after this time gets the result of `shed_request`, without the loop.
+  Duration max_queueing_time{};
+  /// Thread-safe.
+  std::function<HttpResponse()> shed_request;
+};
+
 /// The server calls these on the loop. An exception from the first or the third becomes an error response.
 struct HttpHandlers {
   /// The stop token is requested if the client disconnects.
@@ -39,6 +51,7 @@ struct HttpHandlers {
   /// it may be sent, or throws to reset the connection. If the request has a Range header, no body has been stored,
   /// and it returns a response with that `resource_range`.
   std::function<Task<HttpResponse>(HttpRequest, HttpResponse, std::stop_token)> resume_response;
+  LowPriorityHandlers low_priority;
 };
 
 /// An HTTP/1.1 server whose I/O threads parse requests and send responses, so that large bodies never occupy the loop.

@@ -24,6 +24,8 @@ struct OwnerState {
   std::int64_t fetch_count = 0;
   std::optional<Error> refusal;
   Duration refusal_delay{};
+  std::optional<Error> timeline_refusal;
+  std::optional<TimelineCuts> cuts;
   std::optional<SegmentIndex> cheapest_seek_point;
   std::vector<RenditionId> slow_renditions;
   Json preparation_progress;
@@ -69,6 +71,18 @@ class FakeOwner final : public OwnerClient, public FilmIndexes {
     const auto fragments = std::make_shared<PartialSegment>(loop_);
     state_.fragments = fragments;
     return fragments;
+  }
+  Task<std::shared_ptr<const FilmRecord>> load_timeline(std::shared_ptr<const FilmRecord> film, TimePoint /*deadline*/,
+                                                        std::stop_token /*stop*/) override {
+    if (state_.timeline_refusal) {
+      throw Error(*state_.timeline_refusal);
+    }
+    if (!state_.cuts) {
+      co_return film;
+    }
+    const auto complete = std::make_shared<FilmRecord>(*film);
+    complete->info.timeline.set_cuts(*state_.cuts);
+    co_return complete;
   }
   Task<Bytes> load_init_segment(TrackKey track, std::stop_token stop) override {
     return wait_for_segment({track, init_segment_index}, no_deadline, stop);

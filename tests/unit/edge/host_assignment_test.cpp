@@ -86,6 +86,29 @@ TEST_F(HostAssignmentTest, SilentHostIsNamedLast) {
   EXPECT_EQ(send_statement(viewing, viewing.hosts[0], immediately), "ok");
 }
 
+TEST_F(HostAssignmentTest, UnprobedThirdHostVariesBetweenViewings) {
+  start_hosts(20);
+  // Host 7 gets only its own reply and that of the film's first host in time.
+  const int first_host = open_viewing(7).hosts[0];
+  ASSERT_NE(first_host, 7);
+  cluster.network.set_added_delay([&](const HostId& sender, const HostId& receiver) {
+    return receiver == cluster.get_host_id(7) && sender != cluster.get_host_id(first_host) ? 900ms : 0ms;
+  });
+  std::set<int> third_hosts;
+  for (int count = 0; count < 8; ++count) {
+    third_hosts.insert(open_viewing(7).hosts.at(2));
+  }
+  EXPECT_GE(third_hosts.size(), 4);
+}
+
+TEST_F(HostAssignmentTest, SilentHostDelaysAnOpenOnlyUntilItsDeadline) {
+  start_hosts(3);
+  set_paused(2, true);
+  const auto response = start_task(cluster.get_host(0).loop,
+                                   get_edge(0).handle_request(make_open_request(), {}, cluster.time.now() - 400ms));
+  EXPECT_EQ(get_outcome(wait_for_response(response, 300ms + immediately)), "ok");
+}
+
 TEST_F(HostAssignmentTest, IsolatedEntryHostServesTheViewingAlone) {
   start_hosts(10);
   cluster.set_isolated(7, true);

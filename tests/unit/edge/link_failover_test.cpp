@@ -138,6 +138,48 @@ TEST_F(LinkFailoverTest, SteeringLeavesADrainingHost) {
   EXPECT_EQ(send_request(others[0], {"GET", link.path + "/steering.json"}), "bad_request");
 }
 
+/// The player has read two entries of `source` from its home, and no encoder is free.
+struct ReturnToSourceTest : LinkFailoverTest {
+  ReturnToSourceTest() {
+    update_film([](FilmRecord& film) { film.info.renditions.push_back({.id = source_rendition}); });
+    cluster.time.advance(1s);
+    link = open_viewing(0, {{"plain", true}, {"rendition", "auto"}});
+    home = link.hosts.at(0);
+    owner.cuts.emplace();
+    for (std::int64_t index = 0; index < 300; ++index) {
+      owner.cuts->first_frames.push_back(48 * index);
+      owner.cuts->seek_points.emplace_back(index);
+    }
+    owner.produced_indexes = {10, 11, 12};
+    EXPECT_EQ(fetch_status(home, "source/10.m4s"), 200);
+    EXPECT_EQ(fetch_status(home, "source/11.m4s"), 200);
+    owner.refusal = Error(ErrorCode::over_capacity, "no encoder is free", {{"available_renditions", {"source"}}});
+  }
+
+  int fetch_status(int host, const std::string& path, const std::string& user_agent = "") {
+    const int status =
+        wait_for_response(start_request(host, {"GET", link.path + "/" + path, {{"user-agent", user_agent}}})).status;
+    cluster.time.advance(immediately);
+    return status;
+  }
+};
+
+TEST_F(ReturnToSourceTest, SuccessorRefusesTheLowestVariantOnceIfItHasNoEncoder) {
+  ASSERT_EQ(fetch_status(home, "source/12.m4s"), 200);
+  set_paused(home, true);
+  EXPECT_EQ(fetch_status((home + 1) % 3, "360p/100.m4s", "Mozilla/5.0"), 429);
+  EXPECT_EQ(fetch_status((home + 1) % 3, "360p/100.m4s"), 307);
+}
+
+TEST_F(ReturnToSourceTest, LowestVariantIsRefusedOnlyToAPlayerThatHasSustainedSourceAndSurvivesARefusal) {
+  EXPECT_EQ(fetch_status(home, "360p/100.m4s"), 307);
+  ASSERT_EQ(fetch_status(home, "source/12.m4s"), 200);
+  EXPECT_EQ(fetch_status(home, "360p/100.m4s", "GStreamer souphttpsrc"), 307);
+  EXPECT_EQ(fetch_status(home, "360p/100.m4s", "Mozilla/5.0"), 429);
+  ASSERT_EQ(fetch_status(home, "source/12.m4s"), 200);
+  EXPECT_EQ(fetch_status(home, "360p/100.m4s"), 503);
+}
+
 struct LinkAdmissionTest : EdgeTest {
   LinkAdmissionTest() {
     start_hosts(1);

@@ -12,13 +12,13 @@ namespace {
 struct LoadShedderTest : testing::Test {
   ~LoadShedderTest() override { loop.shut_down(); }
 
-  Task<Duration> probe_delay() const { co_return queueing_delay; }
+  Task<Duration> probe_delay() { co_return queueing_delay + std::exchange(preemption_time, {}); }
 
   std::vector<Future<bool>> start_opens(int count, bool has_played = false) {
     std::vector<Future<bool>> opens;
     opens.reserve(count);
     for (int index = 0; index < count; ++index) {
-      opens.push_back(start_task(loop, shedder.admit_open(has_played)));
+      opens.push_back(start_task(loop, shedder.admit_open(has_played, loop.now())));
     }
     return opens;
   }
@@ -38,6 +38,8 @@ struct LoadShedderTest : testing::Test {
   VirtualTime time;
   EventLoop& loop = time.add_loop();
   Duration queueing_delay = 1ms;
+  /// Only the next probe includes it.
+  Duration preemption_time{};
   LoadShedder shedder{loop, std::bind_front(&LoadShedderTest::probe_delay, this)};
 };
 
@@ -48,6 +50,18 @@ TEST_F(LoadShedderTest, OpensPassAtOnceWhileTheDelayIsShort) {
   const auto opens = start_opens(1000);
   time.advance(1ms);
   EXPECT_THAT(count_outcomes(opens), ElementsAre(Pair("admitted", 1000)));
+}
+
+TEST_F(LoadShedderTest, OnePreemptionHoldsNoOpen) {
+  preemption_time = 100ms;
+  const auto opens = start_opens(2);
+  time.advance(1ms);
+  EXPECT_THAT(count_outcomes(opens), ElementsAre(Pair("admitted", 2)));
+}
+
+TEST_F(LoadShedderTest, HoldIncludesTheTimeInTheServersQueue) {
+  queueing_delay = 100ms;
+  EXPECT_FALSE(time.run_task(loop, shedder.admit_open(false, loop.now() - 500ms), 101ms));
 }
 
 TEST_F(LoadShedderTest, ABriefOverloadRefusesNoOpen) {

@@ -101,6 +101,22 @@ TEST_F(PlainLinkTest, RetryableRefusalBecomesARedirectAfterTheHold) {
   EXPECT_EQ(response.headers.at("Location"), "100.m4s");
 }
 
+TEST_F(PlainLinkTest, RetryableErrorBeforeTheHoldIsRetried) {
+  owner.timeline_refusal = Error(ErrorCode::host_unreachable, "the owner does not answer");
+  const auto held = request_path("360p/0.m4s");
+  cluster.time.advance(1s);
+  owner.timeline_refusal.reset();
+  EXPECT_EQ(wait_for_response(held, 500ms).status, 200);
+}
+
+TEST_F(PlainLinkTest, RetryDoesNotExtendTheHold) {
+  owner.timeline_refusal = Error(ErrorCode::host_unreachable, "the owner does not answer");
+  const auto held = request_path("360p/100.m4s");
+  cluster.time.advance(5s);
+  owner.timeline_refusal.reset();
+  EXPECT_EQ(wait_for_response(held, 2500ms).status, 307);
+}
+
 TEST_F(PlainLinkTest, ApplesPlayerIsRefusedWithinTheTargetDurationAndNeverRedirected) {
   const HttpHeaders headers{{"user-agent", "AppleCoreMedia/1.0.0.22A3354"}};
   const HttpResponse held =
@@ -262,8 +278,7 @@ TEST_F(IsolatedLinkTest, HostWithoutTheRevocationsHoldsAndRedirects) {
   }
   const auto held = hold_request("360p/1.m4s", "Lavf/59", 2500ms);
   end_isolation();
-  EXPECT_EQ(wait_for_response(held, 4s).status, 307);
-  EXPECT_EQ(send_request(viewing.hosts[0], {"GET", viewing.path + "/360p/1.m4s"}), "ok");
+  EXPECT_EQ(wait_for_response(held, 4s).status, 200);
 }
 
 TEST_F(IsolatedLinkTest, FileRequestOfVlcIsRetriedInsteadOfRedirected) {

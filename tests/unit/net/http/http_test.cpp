@@ -1,6 +1,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 
+#include "core/failure_policy.hpp"
 #include "core/future.hpp"
 #include "core/hash.hpp"
 #include "core/scope_exit.hpp"
@@ -182,13 +183,22 @@ TEST_P(HttpTest, PacesAStreamAfterItsFirstSeconds) {
   EXPECT_GE(loop.now() - start_time, 200ms);
 }
 
-TEST_P(HttpTest, FailsAStreamWhosePartsDifferFromItsSize) {
+TEST_P(HttpTest, FailsAStreamWhosePartsAreBelowItsSize) {
   large_body = Bytes(generate_random_bytes(1'500'000));
-  for (const std::int64_t size : {1'499'999, 1'500'001}) {
-    streamed_size = size;
-    EXPECT_THAT([&] { get_status("/stream", 0); }, throws_error(ErrorCode::host_unreachable));
-  }
+  streamed_size = 1'500'001;
+  EXPECT_THAT([&] { get_status("/stream", 0); }, throws_error(ErrorCode::host_unreachable));
 }
+
+// Any other build aborts at a defect.
+#ifdef NDEBUG
+TEST_P(HttpTest, FailsAStreamWhosePartsExceedItsSizeAndReportsTheDefect) {
+  large_body = Bytes(generate_random_bytes(1'500'000));
+  streamed_size = 1'499'999;
+  const std::int64_t defect_count = get_defect_count();
+  EXPECT_THAT([&] { get_status("/stream", 0); }, throws_error(ErrorCode::host_unreachable));
+  EXPECT_EQ(get_defect_count(), defect_count + 1);
+}
+#endif
 
 TEST_P(HttpTest, ReleasesAHeldRequestWhenItsClientDisconnects) {
   const std::stop_source stop;

@@ -79,8 +79,10 @@ async function openList(driver, { viewer_token }) {
 
 /** Chooses the film in the list, where it resumes near `positionS`. */
 async function openFilm(driver, filmId, positionS, watchMs) {
+  // An earlier release reads the first key, and this one prefers the second.
   await driver.page.evaluate(
-    (id, timeS) => localStorage.setItem(`playhead.v1.position.${id}`, timeS),
+    (id, timeS) =>
+      [`playhead.v1.position.${id}`, `playhead.v2.position.${id}.`].forEach((key) => localStorage.setItem(key, timeS)),
     filmId,
     Math.floor(positionS),
   );
