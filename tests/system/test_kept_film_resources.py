@@ -10,7 +10,7 @@ import pytest
 from harness import get_error_code, make_synthetic_film, wait_until
 from harness.commands import get_output, run_on_host
 from harness.disk_faults import wait_for_state
-from harness.open_bugs import guard_setup, mark_open_bug
+from harness.open_bugs import guard_setup
 from harness.process import find_free_address
 from harness.relay import MeteredRelay
 
