@@ -139,6 +139,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [The audit of links, members, backups and sites](audit-of-links-and-members.md)
 - [The audit of disks, streams and removals](audit-of-disks-and-streams.md)
 - [Sanitizers and fuzzing](sanitizers-and-fuzzing.md)
+- [Fitting CI on eight cores](ci-time.md)
 - [Checking a release beyond CI](release-checks.md)
 - [What the bug fixes cost together](cost-of-fixes.md), and [those after 0.4.0](cost-of-fixes-after-0.4.0.md)
 - [Figures of releases 0.1.0 to 0.3.0](earlier-figures.md)

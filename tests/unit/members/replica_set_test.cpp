@@ -184,6 +184,26 @@ TEST_F(ReplicaSetTest, ADiskThatIsRestoredFromItsFilesHasNoVoteUntilItHasAllWrit
   EXPECT_THAT(list_wrong_records(2), IsEmpty());
 }
 
+class CopiedFleetTest : public ReplicaSetTest, public testing::WithParamInterface<int> {};
+
+TEST_P(CopiedFleetTest, AFleetWhoseDirectoriesAreAllCopiedKeepsEveryRecord) {
+  const int host_count = GetParam();
+  fill_fleet(host_count);
+  time.advance(10s);
+  for (int number = 0; number < host_count; ++number) {
+    kill(number);
+    save_state(number, false);
+    restore_state(number);
+  }
+  grow_to(host_count);
+  ASSERT_TRUE(wait_until_settled());
+  EXPECT_THAT(list_wrong_records(0), IsEmpty());
+  write_records(0, record_count, 2);
+  EXPECT_THAT(list_wrong_records(host_count - 1), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(HostCounts, CopiedFleetTest, testing::Values(1, 2, 5));
+
 TEST_F(ReplicaSetTest, ARestoreThatOverwritesOnlyTheChangedFilesIsDetected) {
   fill_fleet(2);
   time.advance(10s);
