@@ -75,7 +75,7 @@ An open that is still in a backlog after 0.6 s is refused by its HTTP thread, so
 |---|---|
 | Refuse at once above a count of opens in progress | A burst that the loop could take is refused, and a client without backoff returns sooner. Opens that wait for an index would fill the count |
 | The oldest open first | In a lasting rush each would start just before its refusal |
-| Refuse every open that has waited 0.6 s | A host that was only stalled would refuse its one viewer. So 32 must be waiting |
+| Refuse every open that has waited 0.6 s | A host that was only stalled would refuse its one viewer. So 32 must be waiting, or a newer open must have started. The first version lacked the second condition and checked only once, so up to 31 opens could hang for a whole rush; a reviewer found that by reading |
 | Accept connections on an HTTP thread | Not built. Batches of 64 bound the loop's delay too, and the listener stays on one thread |
 
 The HTTP threads still parse each request, so on a single core a rush still takes CPU time from the loop.

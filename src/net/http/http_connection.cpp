@@ -288,15 +288,29 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     begin_wait_for_loop();
     const LowPriorityQueue::Ticket ticket =
         server_->low_priority_queue->push_task(deliver_result(std::move(answer), result, shared_from_this()));
-    asio::steady_timer shed_timer(executor_, server_->handlers.low_priority.max_queueing_time);
-    shed_timer.async_wait([self = shared_from_this(), ticket, result](const boost::system::error_code& error) {
-      if (!error && self->server_->low_priority_queue->try_remove_task(ticket, min_shed_backlog_size)) {
-        *result = self->server_->handlers.low_priority.shed_request();
-        self->result_signal_.cancel();
-      }
-    });
+    const auto shed_timer = std::make_shared<asio::steady_timer>(executor_);
+    schedule_shedding(shed_timer, ticket, result);
     co_await wait_for_loop();
     co_return std::move(*result);
+  }
+
+  /// Tries to shed the task of `ticket` after each `max_queueing_time`, until `timer` is destroyed.
+  void schedule_shedding(const std::shared_ptr<asio::steady_timer>& timer, LowPriorityQueue::Ticket ticket,
+                         const std::shared_ptr<std::optional<HttpResponse>>& result) {
+    timer->expires_after(server_->handlers.low_priority.max_queueing_time);
+    timer->async_wait([self = shared_from_this(), weak_timer = std::weak_ptr(timer), ticket,
+                       result](const boost::system::error_code& error) {
+      const auto running_timer = weak_timer.lock();
+      if (error || !running_timer) {
+        return;
+      }
+      if (self->server_->low_priority_queue->try_remove_task(ticket, min_shed_backlog_size)) {
+        *result = self->server_->handlers.low_priority.shed_request();
+        self->result_signal_.cancel();
+      } else {
+        self->schedule_shedding(running_timer, ticket, result);
+      }
+    });
   }
 
   /// Replaces the `deferred_body` of `response` with a body, which `reservation` counts. Returns false if that fails.

@@ -1,5 +1,6 @@
 #include "net/http/low_priority_queue.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace playhead {
@@ -15,7 +16,7 @@ LowPriorityQueue::Ticket LowPriorityQueue::push_task(Task<> task) {
 
 bool LowPriorityQueue::try_remove_task(Ticket ticket, std::size_t min_queue_size) {
   const std::scoped_lock lock(mutex_);
-  return tasks_.size() >= min_queue_size && tasks_.erase(ticket) > 0;
+  return (ticket < max_started_ticket_ || tasks_.size() >= min_queue_size) && tasks_.erase(ticket) > 0;
 }
 
 void LowPriorityQueue::post_start() {
@@ -25,6 +26,7 @@ void LowPriorityQueue::post_start() {
 void LowPriorityQueue::start_newest_task() {
   const std::scoped_lock lock(mutex_);
   if (!tasks_.empty()) {
+    max_started_ticket_ = std::max(max_started_ticket_, tasks_.rbegin()->first);
     loop_.spawn(std::move(tasks_.extract(std::prev(tasks_.end())).mapped()));
   }
   is_start_posted_ = !tasks_.empty();

@@ -16,7 +16,8 @@ class LowPriorityQueue : public std::enable_shared_from_this<LowPriorityQueue> {
   explicit LowPriorityQueue(EventLoop& loop) : loop_(loop) {}
 
   Ticket push_task(Task<> task);
-  /// Destroys the task of `ticket` if it has not started and the queue has `min_queue_size` tasks. Returns whether so.
+  /// Destroys the task of `ticket` if it has not started, and either a newer one has or the queue has `min_queue_size`
+  /// tasks. Returns whether so.
   bool try_remove_task(Ticket ticket, std::size_t min_queue_size);
 
  private:
@@ -27,6 +28,7 @@ class LowPriorityQueue : public std::enable_shared_from_this<LowPriorityQueue> {
   std::mutex mutex_;
   std::map<Ticket, Task<>> tasks_;
   Ticket last_ticket_ = 0;
+  Ticket max_started_ticket_ = 0;
   bool is_start_posted_ = false;
 };
 

@@ -28,6 +28,18 @@ TEST(LowPriorityQueueTest, StartsTheNewestTaskFirstAndLetsOtherWorkOvertakeTheRe
   EXPECT_EQ(names, "!fedcba");
 }
 
+TEST(LowPriorityQueueTest, RemovesATaskOfAShortQueueOnlyOnceANewerOneHasStarted) {
+  EventLoop loop;
+  const auto queue = std::make_shared<LowPriorityQueue>(loop);
+  std::string names;
+  const LowPriorityQueue::Ticket ticket = queue->push_task(append_name(names, 'a'));
+  queue->push_task(append_name(names, 'b'));
+  EXPECT_FALSE(queue->try_remove_task(ticket, 32));
+  loop.post([&] { EXPECT_TRUE(queue->try_remove_task(ticket, 32)); });
+  loop.poll();
+  EXPECT_EQ(names, "b");
+}
+
 TEST(LowPriorityRequestTest, BacklogIsShedWhileTheLoopDoesNotRunAndItsRestIsAnsweredLater) {
   constexpr int request_count = 50;
   EventLoop loop;
