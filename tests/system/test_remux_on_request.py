@@ -107,6 +107,7 @@ def test_film_that_exceeds_its_share_of_the_holders_links_is_saved(environment, 
         event for host in holders for event in host.list_events("unsaved_segment_refused", host=host.address)
     ]
     unsaved_count = len(holders) - 1 - sum(event["cause"]["error"] == "cancelled" for event in own_refusals)
+    assert unsaved_count >= 1
     assert {event["index"] for event in fleet.list_events("segment_remuxed")} == {LAST_INDEX, *range(unsaved_count)}
     assert {event["index"] for event in list_saved_source(fleet)} == set(range(unsaved_count, 6))
 

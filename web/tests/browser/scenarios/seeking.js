@@ -58,6 +58,11 @@ export async function seekApproximately(driver, { quality, duration_s, keyframe_
   const [{ number, pictureTime }] = await driver.takeFrames();
   assert.equal(number, Math.round(pictureTime * FRAME_RATE));
   assert.ok(number >= Math.round(startS * FRAME_RATE), `frame ${number} precedes ${startS} s`);
+  // Frames that were missing at the start would stay missing from this count.
+  const hasDecodedAllFrames = (startFrame) =>
+    document.querySelector("video").getVideoPlaybackQuality().totalVideoFrames >
+    window.readShownFrame().number - startFrame;
+  await page.waitForFunction(hasDecodedAllFrames, { polling: 50 }, Math.round(startS * FRAME_RATE));
 }
 
 /** Returns the first three requests of a seek to a seek point. */
