@@ -49,7 +49,7 @@ def list_units(build_directory: Path) -> list[Unit]:
 
 
 def concatenate_sources(sources: list[Path]) -> dict[str, str]:
-    """Return each line by its location, except the includes, using-declarations and aliases that an earlier source has."""
+    """Return each line by its location, except the REPEATABLE_LINEs that an earlier source has."""
     lines_by_location: dict[str, str] = {}
     earlier_lines: set[str] = set()
     for source in sources:
