@@ -1,6 +1,8 @@
 // The waits and the placement of a fleet in three sites. tests/system/test_sites.py has the same faults with real
 // processes, whose timing depends on the machine's load.
 
+#include <gtest/gtest-spi.h>
+
 #include "cluster/membership/change_follower.hpp"
 #include "coordination_test.hpp"
 #include "core/metrics.hpp"
@@ -105,6 +107,34 @@ TEST_P(SiteFaultTest, SeeksEndInTimeWhileOneHostIsSlowAndOthersRestart) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Sites, SiteFaultTest, testing::Range(0, site_count));
+
+TEST_F(CoordinationTest, PlacementSettlesWhileASiteLosesPackets) {
+  cluster.site_count = site_count;
+  const std::vector<std::string> films{"film", "second", "third", "fourth", "fifth", "sixth"};
+  start_hosts(12, films);
+  advance_time(10s);
+  for (int number = 0; number < 12; ++number) {
+    open_viewing(number, 100 * number, "360p", films[number / 2]);
+  }
+  advance_time(5s);
+  // TCP turns each loss of a packet into a delay, which doubles with each further loss and holds up later packets.
+  std::mt19937_64 random(1);
+  std::map<std::pair<HostId, HostId>, TimePoint> delivery_times;
+  cluster.network.set_added_delay([&](const HostId& sender, const HostId& receiver) {
+    const bool is_lossy = (get_host_number(sender) % site_count == 0) != (get_host_number(receiver) % site_count == 0);
+    const int loss_count = is_lossy ? std::geometric_distribution(0.7)(random) : 0;
+    const TimePoint now = get_host(0).loop.now();
+    TimePoint& delivery_time = delivery_times[{sender, receiver}];
+    delivery_time = std::max(delivery_time, now + 200ms * ((1 << loss_count) - 1));
+    return delivery_time - now;
+  });
+  advance_time(35s);
+  const double change_count = count_placement_changes();
+  advance_time(100s);
+  cluster.network.set_added_delay({});
+  // One answered ping ends each suspicion, and placement follows.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_placement_changes(), change_count), "count_placement_changes");
+}
 
 TEST_F(CoordinationTest, HostThatIsNoLongerSlowTakesItsFilmBackWithoutReplacingItsRuns) {
   start_hosts(4);
