@@ -40,6 +40,7 @@ their time; [the manual](../README.md#documentation) has the current ones. [bugs
 - [Growing the fleet](scaling.md)
 - [The design target on real machines](target-runs.md)
 - [Where the time goes at the design target](where-time-goes.md)
+- [The fleet's limits](load-limits.md)
 - [The first call to a host of another site](first-calls.md)
 - [A busy link](busy-link.md)
 - [Encrypting the calls between hosts](host-encryption.md)

@@ -11,6 +11,8 @@ One machine holds 250 scaled hosts. [Earlier runs](target-runs.md) reached 1,000
 4. The run on 3,000 hosts showed that a scaled run never reached a film's share of its holders' links. With that share scaled, does a premiere of 5,000 viewers on 1,000 hosts
    hold on the saved path and its relays, without a failure?
 
+[The fleet's limits](load-limits.md) has later runs: overload at full cost, and a lost site on 1,000 hosts.
+
 `bench/time_breakdown.py` samples each machine once a second, and divides each wait among the requests that its viewer had open.
 
 ## The table: 3,000 hosts, 60,000 viewers, 20,000 films
