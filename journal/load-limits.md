@@ -18,6 +18,25 @@ A step lasts 45 s. *Before* is 4a999136. *After* is 5b40124f, with [hedge budget
 - The viewers are on the hosts' machine, so no response is paced.
 - After, the simulated stock player follows a refusal of its lowest variant to `source`.
 
+## At the target's load, against 2da5d465
+
+`load-steady`, seeds 66201 to 66203, the builds alternately on one machine, each under its own simulator. In both runs of the third seed, the cores waited about 1,500 s for their hypervisor; in the others, under 4 s. Waits are p50 / p99 (count).
+
+| | 2da5d465 | 5b40124f |
+|---|---|---|
+| Cold, the first two seeds | 0.05 / 0.86 (367) | 0.05 / 0.98 (371) |
+| Cold, all three | 0.08 / **1.91** (574) | 0.07 / **1.50** (578) |
+| Each run's cold p99 | 1.77, 0.69, 1.99 | 0.98, 1.00, 1.91 |
+| The floor's p99 | 0.60 | 0.60 |
+| `source` | 0.07 / 0.89 (541) | 0.07 / 0.97 (546) |
+| Transcodes; the p99 is the maximum | 0.69 / 4.46 (33) | 0.70 / 2.17 (32) |
+| Warm | 0.04 / 0.25 (266) | 0.04 / 0.16 (262) |
+| Opens | 0.12 / 1.01 (360) | 0.13 / 1.17 (360) |
+| The worst stall ratio; violations | 0.064%; 0 | 0.001%; 0 |
+
+**These runs show no gain in the cold p99**: both builds are under 1.0 s on a quiet machine, and neither is with the third seed. The tail is stock players, whose cold p99 is 1.74 s (313), against 0.74 s (265) for ours.
+The simulated one requests an interval of `source` segment by segment, so it does not show what fetching them concurrently gains.
+
 ## More viewers
 
 | Viewers a host | 20 | 30 | 45 | 60 | 90 | 120 | 20 again |
@@ -57,6 +76,20 @@ Before, hedges wasted the full links: at 120 viewers a host sent 27.3 MB/s of sa
 | Mbit/s a host, after | 107 + 35 | 138 + 48 | 163 + 76 | **174 + 118** | **190 + 106** | 65 + 74 |
 
 The knee is again where the mean link is three quarters full. Violations fell from 228 to 170.
+
+## Less CPU time
+
+All hosts and their workers are stopped for a part of each 100 ms, with 20 viewers a host. This is the build after; the one before ran at 70, 50 and 30%, and stalled at most 0.1%.
+
+| They run for | 100% | 50% | 25% | 10% | 100% again |
+|---|---|---|---|---|---|
+| Stalled, % | 0.13 | 0.05 | 0.47 | 9.0 | **4.6** |
+| Seeks in `source` | 0.05 / 0.34 (23) | 0.10 / 0.48 (44) | 0.25 / 0.73 (46) | 1.67 / 9.30 (27) | 0.05 / 0.38 (23) |
+| Cold transcodes, p50 | None | 3.0 (3) | 0.96 (3) | 11 (8) | 0.98 (7) |
+| Segments served a second | 178 | 136 | 134 | 74 | 147 |
+| The workers' cores; refused runs | 2.6; 0 | 1.4; 0 | 0.9; 0 | 0.55; 91 | 3.7; 76 |
+
+The knee is between 25 and 10%, where the CPU time runs out. As after a full link, the encoders stay full for the next 45 s. There were six placement changes without a cause.
 
 ## Sites 110 ms apart
 
