@@ -44,6 +44,7 @@ The simulated one requests an interval of `source` segment by segment, so it doe
 | Stalled, %: before | 0.006 | 0 | 0 | 0.51 | 5.9 | 13.7 | 3.3 |
 | With the hedge budgets alone | 0.07 | 0 | 0.03 | 0.56 | 3.9 | 10.6 | 1.4 |
 | **After** | 0.42 | 0 | 0 | 0.49 | 3.8 | 9.7 | 0.58 |
+| After, under the earlier simulator; no time lost to the hypervisor | 0 | 0 | 0.03 | 0.29 | 2.5 | 7.9 | 0.30 |
 | Seeks in `source`: before | 0.08 / 0.30 (31) | 0.06 / 0.27 (61) | 0.11 / 0.47 (80) | 0.23 / 1.00 (116) | 0.43 / 3.84 (159) | 0.47 / 3.52 (173) | 0.07 / 0.41 (25) |
 | After | 0.14 / 0.49 (31) | 0.04 / 0.18 (60) | 0.08 / 0.31 (80) | 0.15 / 0.54 (117) | 0.43 / 2.48 (148) | 0.45 / 2.89 (192) | 0.06 / 0.18 (33) |
 | Cold transcodes, p50: before | 0.36 (3) | 0.38 (4) | 0.85 (1) | 1.25 (4) | 27 (26) | 17 (31) | 9.2 (4) |
@@ -53,7 +54,7 @@ The simulated one requests an interval of `source` segment by segment, so it doe
 | After: cores of the event loop; of the workers | 0.16; 2.6 | 0.16; 3.3 | 0.21; 3.1 | 0.29; 3.0 | 0.39; 2.1 | 0.45; 1.3 | 0.18; 3.5 |
 | Refused runs: before; after | 0; 8 | 0; 0 | 1; 2 | 13; 9 | 145; 144 | 185; 162 | 49; 41 |
 
-In the first step after, the hypervisor took 7 cores. Starved waits and placement changes without a cause were 519 and 39 before, 328 and 23 with the budgets alone, and 302 and 16 after. No byte was wrong, lost or stale in any run of this page.
+In the first step after, the hypervisor took 7 cores. Starved waits and placement changes without a cause were 519 and 39 before, 328 and 23 with the budgets alone, 302 and 16 after, and 226 and 9 under the earlier simulator. No byte was wrong, lost or stale in any run of this page.
 
 **The knee is between 45 and 60 viewers a host, and the links run out.** About a third of their bytes go between hosts. Beyond the knee, throughput does not fall, but:
 
@@ -62,7 +63,7 @@ In the first step after, the hypervisor took 7 cores. Starved waits and placemen
 | Nothing refuses an open when the link is full | All 720 viewers were admitted, so they stall 10% of the time, against a target of 0.1% |
 | Stock players then fall to unsaved renditions, and source bytes for the encoders share the full links | The workers compute on 1.3 cores while 162 runs are refused |
 | The encoders stay full after the load has fallen | 3.5 cores and 41 refused runs in the next 45 s. From 10 s on, stalls are 9 s in all, and were 102 s before |
-| A stock player that has never played `source` is not offered it | At 45 a host, one opened 1080p of a 2160p HDR film, for which no transcode fitted, and waited 99 s without an end, in both builds |
+| A stock player that has never played `source` is not offered it | At 45 a host, one opened 1080p of a 2160p HDR film, for which no transcode fitted, and waited 99 s without an end, before and in one of the two runs after |
 
 Before, hedges wasted the full links: at 120 viewers a host sent 27.3 MB/s of saved segments and received 12.6. With the budgets it is 8.4 and 8.3.
 
@@ -112,7 +113,7 @@ Before, the other sites' encoders were not used, and one stock viewer stalled on
 | Stalled, %: before; after | 0.23; **0.85** | 0.01; **0.47** | 0.05; 0.04 |
 | Refused runs: before; after | 0; **48** | 0; 6 | 0; 0 |
 
-The burst fills the links for seconds. A stock player whose segment takes 1 s leaves `source`, and then alternates between 360p and 1080p, which fills the encoders. The run after was the worse one.
+The burst fills the links for seconds. A stock player whose segment takes 1 s leaves `source`, and then alternates between 360p and 1080p, which fills the encoders. The run after was the worse one. Seed 66002, with both builds on one quiet machine, did not repeat that: the first burst stalled 0.20% before and 0.15% after, with 8 and 3 refused runs.
 
 ## Two of the six hosts are silent for 90 s
 
