@@ -25,3 +25,14 @@ the host's own allocator, they took 0.9 and 1.9 s of CPU time instead of 2.9 and
 On overloaded cores, 1,443 tests without a browser took about 8,700 s in all and 3,400 s of CPU time. At a load average of 20 to 45, only one failed, for
 [a race in the harness](bugs/ci-first-frame-and-mpv-socket.md). So they now get one core each instead of two. The browser tests keep two, and run afterwards, because pytest's order would
 otherwise put all of them side by side at the end.
+
+## Result
+
+One run of `.ci/run` on eight cores, which at times lost a quarter of their time to the hypervisor. The packages were installed and the build was current; they add about 2 and 8 minutes, for 63 in all.
+
+| Stage | Minutes |
+|---|---|
+| Lint, of which clang-tidy needs 27 core-minutes | 6 |
+| 2,708 unit tests | 12 |
+| 1,452 system tests | 19 |
+| 261 browser tests | 16 |
